@@ -72,5 +72,5 @@ no quorum, and waited until 24 blocks had omitted it and a holder led. That took
 | **Count holders with the voters towards the quorum** (chosen) | A holder answers a stalled node's status with the seal. Three of the slow rounds then took 1.2 to 2.6 s in the simulator. |
 
 A second model tester found two gaps in the sealing tests. A holder answered with one seal, so with f or 2f holders among 19 nodes, 10 heights took 5 s. With up to 32 seals they take 0.5 s.
-And a node that was misled at a live fork counts here too, although it may have attested a void. With the faulty nodes, it gives the clone's seal to honest voters after the 5 s (`TestMisledNodeSpreadsNoOldSealOfAClone`).
-Without the count of holders, the voter refuses it. A holder would have to remember its attestations and not count after one (reasoned).
+And a node that was misled at a live fork counted here too, although it might have attested a void. With the faulty nodes, it gave the clone's seal to honest voters after the 5 s (`TestMisledNodeSpreadsNoOldSealOfAClone`).
+Without the count of holders, the voter refused it. That is [fixed](bugs/attester-spreads-the-seal-of-a-clone.md): an attester takes no seal from one sender, and the test passes.

@@ -3,11 +3,14 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -145,12 +148,17 @@ func TestStartWithAnUnreachableArchiveWaitsForItOrForTheOperators(t *testing.T) 
 	}
 }
 
-// Each change adds as many consensus nodes as the fault bound permits.
-func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
-	directory := reserveSlots(t, 2)
+func startSmallChangingNetwork(t *testing.T, slotCount int64) *changingNetwork {
+	directory := reserveSlots(t, slotCount)
 	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
 	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
 	c.generateAndStart(small, basePort, nil)
+	return c
+}
+
+// Each change adds as many consensus nodes as the fault bound permits.
+func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
+	c := startSmallChangingNetwork(t, 2)
 	require.NoError(t, os.Rename(c.addExecutorArchive(), c.getPath("unmounted")))
 
 	for _, nextCount := range []int{5, 7, 10, 13} {
@@ -169,12 +177,31 @@ func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
 	}
 }
 
+// The members that stay switch binaries, so none can tell the joiner that it is ordering. Without consensus-3, the quorum needs the joiner.
+func TestUnreachableArchiveStopsNoJoinerThatTheQuorumNeeds(t *testing.T) {
+	c := startSmallChangingNetwork(t, small.slotCount)
+	archivePath, next := c.addExecutorArchive(), getNextRelease(t)
+	c.beginChange()
+	c.stageBinary(next.path, c.listNodes()...)
+	c.waitForUpgrade(true)
+	require.NoError(t, os.Rename(archivePath, c.getPath("unmounted")))
+	joiner := c.createNode("consensus")
+	c.proposeChange(fmt.Sprint("--peer-protocol=", next.PeerProtocol))
+	c.runOperatorStep("join", joiner)
+	c.startNodes(joiner)
+	c.stageBinary(next.path, joiner)
+	require.NoError(t, os.Remove(c.getPath("nodes", "consensus-3", "remint.staged")))
+	c.waitUntil("the joiner has a staged binary, and consensus-3 has none", func() bool {
+		return c.sumMetric("remint_staged_peer_protocol", joiner) > 0 && c.sumMetric("remint_staged_peer_protocol", "consensus-3") == 0
+	})
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(excludeNames(c.listNodes(), "consensus-3")...)
+	c.sealFurtherHeights(4)
+}
+
 // executor-3 has no staged binary, and no executor can read its archive.
 func TestUnreachableArchiveStopsNoUpgrade(t *testing.T) {
-	directory := reserveSlots(t, small.slotCount)
-	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
-	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
-	c.generateAndStart(small, basePort, nil)
+	c := startSmallChangingNetwork(t, small.slotCount)
 	archivePath, next := c.addExecutorArchive(), getNextRelease(t)
 	staged := excludeNames(c.listNodes(), "executor-3")
 	c.beginChange()
@@ -187,4 +214,39 @@ func TestUnreachableArchiveStopsNoUpgrade(t *testing.T) {
 	c.waitForEpoch(excludeNames(staged, "worker-3")...)
 	c.requireActiveBinary(c.listNodes("consensus")...)
 	c.sealFurtherHeights(4)
+}
+
+// The consensus nodes' processes are older than the epoch, but were shells until the restore.
+func TestWaitingStartCommandSkipsNoWitness(t *testing.T) {
+	c := startSmallChangingNetwork(t, small.slotCount)
+	consensus, archivePath, next := c.listNodes("consensus"), c.addExecutorArchive(), getNextRelease(t)
+	c.killNodes(consensus...)
+	c.replaceBackups(consensus...)
+	c.startStoppedNodes()
+	c.sealFurtherHeights(4)
+	require.NoError(t, os.Rename(archivePath, c.getPath("unmounted")))
+	standbys := map[string]*process{}
+	for _, name := range consensus {
+		command := newCommand(context.Background(), "node", "--dir", c.getPath("nodes", name))
+		c.adaptCommand(name, command)
+		command.Args = append([]string{"sh", "-c", `kill -STOP $$; exec "$@"`, "sh", command.Path}, command.Args[1:]...)
+		command.Path = "/bin/sh"
+		standbys[name] = startProcess(t, command, c.getLogPath(name))
+	}
+	c.beginChange()
+	c.stageBinary(next.path, c.listNodes()...)
+	c.waitForUpgrade(true)
+	c.proposeChange(fmt.Sprint("--peer-protocol=", next.PeerProtocol))
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(c.listNodes()...)
+	c.sealFurtherHeights(4)
+
+	c.killNodes(consensus...)
+	c.restoreBackups(".", consensus...)
+	maps.Copy(c.running, standbys)
+	c.signalNodes(syscall.SIGCONT, consensus...)
+	c.waitForReadiness("an executor has the finalized height", consensus...)
+	c.waitForReadiness("0 executors have reported the latest seal of their archive", consensus...)
+	c.requireActiveBinary(consensus...)
+	require.Zero(t, c.sumMetric("remint_consensus_views_total", consensus...))
 }

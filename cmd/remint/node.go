@@ -91,6 +91,11 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 			launch.ApplyTimerSlack(command.Context(), directory.Config.Role)
 			return launch.Run(command.Context(), directory, options)
 		}
+		if directory.Config.Role == peer.Consensus {
+			if err := upgrade.RecordUptime(directory.Path); err != nil {
+				command.PrintErrln("a switch to this binary will count as a restart:", err)
+			}
+		}
 		err = launch.RunTrial(command.Context(), directory, *scratchPath, options)
 		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), upgrade.TrialPassed)

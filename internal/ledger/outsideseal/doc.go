@@ -21,8 +21,11 @@
 // executors have answered. A node that has just taken a snapshot knows only the voids of the blocks on its disk. An invalid seal
 // delays a start only by its check.
 //
-// A start waits until all but f executors have read their archives, have none, or have followed the sealing since their own start. After a
-// stop of the executors too, the disks of a crash equal those of a restore, and only the unread archive could tell the two apart.
+// A start waits until all but f executors have read their archives or have none, because only an unread archive may tell a crash from a
+// restore. An executor that has kept running is no substitute: it may have been paused or cut off since the backup.
+//
+// A process that ran the node before its epoch began makes no Review (Inbox.PredatesEpoch). That compares its clock with the time of the
+// previous epoch's last block, so a restored node whose clock is earlier than that block, and which joins or switches binaries, hears only members.
 //
 // An archive keeps the latest seal of each of 4 ledgers, so rejecting a clone's seal does not reject the original's. It reveals nothing
 // once 4 clones have written later seals. A clone that continues from the original's last archived seal replaces it, as the original would.

@@ -24,7 +24,7 @@ const (
 type InboxConfig struct {
 	Committee *protocol.Committee
 	NodeKey   eddsa.PublicKey
-	// EarlierUptime is the time for which the process ran before it switched to this binary.
+	// EarlierUptime is at most the time for which the process ran the node before it switched to this binary.
 	EarlierUptime time.Duration
 	// LoadRejection, if not nil, returns the rejection of the node's operator, or nil. It runs off the loop.
 	LoadRejection func() (*Rejection, error)
@@ -133,17 +133,13 @@ func (b *Inbox) awaitTicks(onEnd func()) {
 	})
 }
 
-// PredatesEpoch reports whether the process was running, with any binary, when the epoch before that of committee ended. No seal of
+// PredatesEpoch reports whether the process was running the node, with any binary, when the epoch before that of committee ended. No seal of
 // the epoch can then be older than the process, whatever its disk was restored from.
 func (b *Inbox) PredatesEpoch(committee *protocol.Committee) bool {
-	startTimeMs := computeStartTimeMs(b.env, b.startedAt.Add(-b.config.EarlierUptime))
+	// The monotonic clock corrects startedAt, in case the wall clock was set after the start.
+	now := b.env.Now()
+	startTimeMs := uint64(now.Add(-now.Sub(b.startedAt) - b.config.EarlierUptime).UnixMilli())
 	return committee.Transition != nil && startTimeMs < committee.Transition.Block.Header.TimeMs
-}
-
-// computeStartTimeMs corrects startedAt by the monotonic clock, in case the wall clock was set after it.
-func computeStartTimeMs(env node.Env, startedAt time.Time) uint64 {
-	now := env.Now()
-	return uint64(now.Add(-now.Sub(startedAt)).UnixMilli())
 }
 
 // pollRejection logs a failure unless its text is previousFailure.

@@ -42,7 +42,6 @@ func (m *reviewRequest) Code(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
 type archiveReport struct {
 	Nonce uint64
 	// IsUnread is true if the executor has an archive, and no read of it has succeeded since its start or its last failure.
-	// It is false on an executor that has followed the sealing since its start, which needs no archive to know the latest seal.
 	IsUnread bool
 	Seals    evidenceList
 }

@@ -54,17 +54,14 @@ type ReporterConfig struct {
 type Reporter struct {
 	env    node.Env
 	config ReporterConfig
-	// archived holds the seals of the last successful read, and isUnread is true before it and after a failure.
+	// archived holds the seals of the last successful read, and isUnread is that of archiveReport.
 	archived evidenceList
 	isUnread bool
-	// startedAt is the start of the Reporter, and firstHeight is nil or the ledger's height at the first AnswerRequests.
-	startedAt   time.Time
-	firstHeight *uint64
 }
 
 // StartReporter takes the Env of the process.
 func StartReporter(env node.Env, config ReporterConfig) *Reporter {
-	r := &Reporter{env: env, config: config, isUnread: config.Archive != nil, startedAt: env.Now()}
+	r := &Reporter{env: env, config: config, isUnread: config.Archive != nil}
 	if config.Archive != nil {
 		failureLog := &rate.Sometimes{Interval: time.Minute}
 		r.updateHead(&headKeeper{archive: config.Archive, committee: config.Committee}, failureLog)
@@ -100,21 +97,10 @@ func (r *Reporter) updateHead(keeper *headKeeper, failureLog *rate.Sometimes) {
 	})
 }
 
-// hasFollowedSealing reports whether the ledger has gained the seal of a block that is later than the start of the process. The
-// node was then not restored after the network stopped, so it is a later witness than its archive.
-func (r *Reporter) hasFollowedSealing() bool {
-	ledger := r.config.GetLedger()
-	return ledger != nil && r.firstHeight != nil && ledger.GetSeal().Header.Height > *r.firstHeight &&
-		ledger.GetSeal().Header.TimeMs > computeStartTimeMs(r.env, r.startedAt)
-}
-
 // AnswerRequests makes an executor answer the consensus nodes of the epoch of epochEnv.
 func (r *Reporter) AnswerRequests(epochEnv node.Env) {
-	if ledger := r.config.GetLedger(); r.firstHeight == nil && ledger != nil {
-		r.firstHeight = new(ledger.GetSeal().Header.Height)
-	}
 	node.Handle(epochEnv, func(sender peer.ID, request *reviewRequest) {
-		epochEnv.Send(&archiveReport{Nonce: request.Nonce, IsUnread: r.isUnread && !r.hasFollowedSealing(), Seals: r.archived}, sender)
+		epochEnv.Send(&archiveReport{Nonce: request.Nonce, IsUnread: r.isUnread, Seals: r.archived}, sender)
 	}, peer.Consensus)
 }
 

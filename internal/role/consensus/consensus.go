@@ -87,7 +87,7 @@ type Node struct {
 	presence   *presence
 	syncs      *chaincopy.SyncTracker
 	committee  *protocol.Committee
-	// copies is nil if the process has rejoined in an earlier epoch, or predates this one.
+	// copies is nil if the process has rejoined in an earlier epoch.
 	copies *chaincopy.Poll
 	// rejoinSealedHeight is the sealed height that the chain recorded when the node had caught up.
 	rejoinSealedHeight uint64
@@ -114,12 +114,9 @@ func Start(env node.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.memory = cmp.Or(config.Memory, &Memory{})
-	// A process that has run since before the epoch has forgotten no vote in it. That includes a joiner, and a switch of binaries.
+	// A joiner, or a process that has switched binaries, can have run the node since before the epoch. Only a clock shows that, so it still polls the members.
 	isNewEpoch := n.chain.GetTip().Height <= config.Committee.MakeFirstBlock().Header.Height
 	predatesEpoch := isNewEpoch && config.OutsideSeals != nil && config.OutsideSeals.PredatesEpoch(config.Committee)
-	if predatesEpoch && config.IntactNodeCount == nil {
-		n.memory.hasRejoined = true
-	}
 	var getDrawnTime func() (uint64, bool)
 	if !n.memory.hasRejoined {
 		n.copies = chaincopy.NewPoll(env, config.Committee)

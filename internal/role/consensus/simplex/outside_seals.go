@@ -11,7 +11,7 @@ import (
 // This fails to compile if a node attests voids further above its seal than witnesses assume.
 const _ = uint(outsideseal.VoidWindow - safety.MaxPendingHeights)
 
-// isOrdering reports whether the process has seen a block finalized since its rejoin, or was running before the epoch.
+// isOrdering reports whether the process has seen a block finalized since its rejoin, or has rejoined in an earlier epoch.
 func (j *rejoiner) isOrdering() bool {
 	return j.Copies == nil || j.step == rejoinFinished && j.views.finalized.View > j.highest.View
 }

@@ -3,6 +3,7 @@
 package system
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/testing/simulation"
 )
 
 // startArchiveOutage runs the network until its executors have lost their archive.
@@ -29,8 +32,64 @@ func TestUnreachableArchiveStopsNoRestartOfOnlyTheConsensusNodes(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.startArchiveOutage()
 		crashMembers(s.listMembers(peer.Consensus))()
-		s.waitForSeals(10)
+		expected := s.checker.getSealedHeight() + 10
+		isSealing, err := s.runUntil(func() bool { return s.checker.getSealedHeight() >= expected }, livenessTimeout)
+		require.NoError(s.t, err)
+		if !isSealing {
+			err = fmt.Errorf("the sealed height is %d, expected %d", s.checker.getSealedHeight(), expected)
+		}
+		knownissue.ExpectFailure(s.t, err)
 	})
+}
+
+// f+1 executors have the archive. One of them is paused from before the backup, and is the only node that is not restored.
+func TestLaggingExecutorHidesNoUnreadArchive(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		path, executors := s.addArchive(peer.Executor), s.listMembers(peer.Executor)
+		for _, m := range executors[s.committee.GetFaultBound(peer.Executor)+1:] {
+			m.Crash()
+			m.archive = nil
+			m.Restart()
+		}
+		s.client = startClient(s.run, 0)
+		s.runFor(3 * time.Second)
+		s.waitForSeals(10)
+		lagging := executors[0]
+		lagging.Pause()
+		deliverMessages := s.addFilter(func(recipient peer.ID, _ node.Message) bool { return recipient == lagging.ID() })
+		restored := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m == lagging })
+		backups := saveDisks(restored)
+		s.runFor(3 * time.Second)
+		s.waitForSeals(10)
+		s.runFor(2 * time.Second)
+		crashMembers(restored)
+		intactDisks := saveDisks(restored)
+		require.NoError(s.t, os.Rename(path, path+"-unmounted"))
+		lagging.Resume()
+		s.runFor(5 * time.Second)
+		deliverMessages()
+		restartWithDisks(restored, backups)
+		s.requireNoVotes(15 * time.Second)
+		require.NoError(s.t, os.Rename(path+"-unmounted", path))
+		s.requireWaitForSeal("the archive of executor-")
+		crashMembers(restored)
+		s.runFor(time.Second)
+		restartWithDisks(restored, intactDisks)
+	})
+}
+
+func saveDisks(members []*member) (disks []simulation.Disk) {
+	for _, m := range members {
+		disks = append(disks, m.SaveDisk())
+	}
+	return disks
+}
+
+func restartWithDisks(members []*member, disks []simulation.Disk) {
+	for index, m := range members {
+		m.RestoreDisk(disks[index])
+		m.Restart()
+	}
 }
 
 // Every process is replaced at the start of an epoch, and one executor and f consensus nodes have no binary. A gateway has the seal of a clone.
