@@ -147,7 +147,7 @@ func (p *process) prepareData() (err error) {
 		return err
 	}
 	if err := p.directory.RemoveJoinedFile(); err != nil {
-		return err
+		p.host.Logger.Warn("delete the file joined, with which an emptied node skips the confirmation of its epochs", "error", err)
 	}
 	if err := p.stateStore.clearIfMarked(p.host.Logger); err != nil || p.committee.Epoch == 0 {
 		return err

@@ -1,12 +1,14 @@
 package nodedir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/fileio"
@@ -24,19 +26,14 @@ const (
 
 func (d *Directory) getRetainedPath() string { return filepath.Join(d.GetDataPath(), retainedName) }
 
-// readEpochFile returns 0 if path does not exist.
-func readEpochFile(path string) (uint64, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
+// readEpochFile returns 0 if path is missing, unreadable or damaged. Neither file exists for epoch 0.
+func readEpochFile(path string) uint64 {
+	data, readErr := os.ReadFile(path)
+	epoch, err := strconv.ParseUint(strings.TrimSpace(string(data)), 10, 64)
+	if readErr != nil || err != nil {
+		return 0
 	}
-	epoch, err := strconv.ParseUint(string(data), 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("%s contains %.40q, expected the number of an epoch", path, data)
-	}
-	return epoch, nil
+	return epoch
 }
 
 func isMissing(path string) bool {
@@ -50,23 +47,27 @@ func (d *Directory) isDataNew() bool { return isMissing(filepath.Join(d.GetDataP
 func (d *Directory) HasRetainedEpochs() bool { return d.isDataNew() || !isMissing(d.getRetainedPath()) }
 
 // MarkRetainedEpoch returns the latest epoch up to savedEpoch that has outlived the node's data and is unconfirmed, or 0.
-// It must precede ClaimData. The caller has created and locked the data directory.
+// A damaged file leaves all saved epochs unconfirmed. It must precede ClaimData. The caller has created and locked the data directory.
 func (d *Directory) MarkRetainedEpoch(savedEpoch uint64) (uint64, error) {
-	joinedEpoch, err := readEpochFile(d.ResolvePath(joinedName))
 	switch {
-	case err != nil:
-		return 0, err
-	case savedEpoch == 0 || savedEpoch == joinedEpoch:
+	case savedEpoch == 0 || savedEpoch == readEpochFile(d.ResolvePath(joinedName)):
 		return 0, d.ConfirmEpochs()
 	case d.isDataNew():
 		return savedEpoch, fileio.WriteAtomically(d.getRetainedPath(), fmt.Append(nil, savedEpoch), 0o600)
+	case isMissing(d.getRetainedPath()):
+		return 0, nil
 	}
-	retainedEpoch, err := readEpochFile(d.getRetainedPath())
-	return min(retainedEpoch, savedEpoch), err
+	return min(cmp.Or(readEpochFile(d.getRetainedPath()), savedEpoch), savedEpoch), nil
 }
 
 // RemoveJoinedFile follows ClaimData, so that a join does not vouch for the epochs after the next loss of the data.
-func (d *Directory) RemoveJoinedFile() error { return removeDurably(d.ResolvePath(joinedName)) }
+// It keeps a file without an epoch, which vouches for nothing and may be the operator's.
+func (d *Directory) RemoveJoinedFile() error {
+	if path := d.ResolvePath(joinedName); readEpochFile(path) > 0 {
+		return removeDurably(path)
+	}
+	return nil
+}
 
 // ConfirmEpochs records that the saved epochs belong to the ledger of the node's data.
 func (d *Directory) ConfirmEpochs() error { return removeDurably(d.getRetainedPath()) }

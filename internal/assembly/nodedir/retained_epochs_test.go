@@ -61,3 +61,17 @@ func TestJoinComparesEpochsByIdentity(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(d.Path, genesisfile.EpochsName, "3.bin"))
 	require.Zero(t, startWithEpoch(t, d, 2))
 }
+
+func TestDamagedEpochFilesLeaveTheEpochsUnconfirmed(t *testing.T) {
+	for _, content := range []string{"", "\x00", "0", "-1", "notes", "99999999999999999999"} {
+		d, _ := writeDirectory(t)
+		require.NoError(t, os.WriteFile(d.ResolvePath(joinedName), []byte(content), 0o600))
+		require.EqualValues(t, 2, startWithEpoch(t, d, 2), "joined=%q", content)
+		require.FileExists(t, d.ResolvePath(joinedName))
+
+		require.NoError(t, os.WriteFile(d.getRetainedPath(), []byte(content), 0o600))
+		require.EqualValues(t, 3, startWithEpoch(t, d, 3), "retained-epoch=%q", content)
+		require.NoError(t, d.ConfirmEpochs())
+		require.Zero(t, startWithEpoch(t, d, 3))
+	}
+}
