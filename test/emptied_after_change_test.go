@@ -15,7 +15,7 @@ func TestEmptiedNodesServeAfterAChangeOfEpoch(t *testing.T) {
 	directory := reserveSlots(t, small.slotCount)
 	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
 	c, size := &changingNetwork{network: newNetwork(t, directory), epoch: 1}, small
-	size.roleCounts += " worker=4"
+	size.roleCounts += " worker=4 follower=1"
 	c.generateAndStart(size, basePort, nil)
 	c.waitForReadiness("", c.listNodes()...)
 	c.proposeChange("--fee", "2")
@@ -28,7 +28,7 @@ func TestEmptiedNodesServeAfterAChangeOfEpoch(t *testing.T) {
 		}
 	}
 
-	c.rebuildNodes("gateway-1", "executor-0", "collector-0", "verifier-0", "consensus-3")
+	c.rebuildNodes("gateway-1", "gateway-2", "executor-0", "collector-0", "verifier-0", "consensus-3")
 	payThroughEachGateway()
 
 	// No member confirms the epoch, so the gateway's clients must be told to use another.

@@ -49,5 +49,8 @@ func TestEmptiedNodesReplaceAGivenUpEpoch(t *testing.T) {
 	for _, name := range emptied {
 		require.Equal(t, 1, c.countLogLines("discarded the epochs of another ledger", name), name)
 	}
+	for _, url := range c.Gateways {
+		c.runWalletLine("--gateway %s transfer --dev-account 1 --to 2 --amount 3", url)
+	}
 	c.requireNoExit()
 }

@@ -9,6 +9,6 @@
 **Fix:** `roles.Supervise` always returns a handler for a gateway. Until the role has started, that serves the diagnosis and answers other requests with 503 and the reason.
 The listener therefore opens before any probe can succeed, an address in use fails the start, and an upgrade can pass the listener on.
 
-**Test:** `TestEmptiedNodesServeAfterAChangeOfEpoch` empties a node of each role, and pays through each gateway.
+**Test:** `TestEmptiedNodesServeAfterAChangeOfEpoch` empties a node of each role and a follower, and pays through each gateway.
 
 **Cost:** One atomic load for each request, only in a process whose role started late.

@@ -175,6 +175,8 @@ func (s *Supervisor) Start() error {
 		s.checkSilenceAfter(silenceTimeout)
 		if role := s.env.Self().Role; (role == peer.Consensus || role == peer.Executor) && s.Committee.Epoch > 0 {
 			node.Repeat(s.scope, announceInterval, s.announceEpoch)
+		} else if role == peer.Gateway && s.Committee.Epoch > 0 {
+			node.Repeat(s.scope, silenceTimeout, s.queryConsensusEpochs)
 		}
 		s.deliverBuffered()
 	}
