@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,61 +11,68 @@ import (
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
-func TestGatewayFailsOnlyIfMoreThanFNodesContinueAnEndedEpoch(t *testing.T) {
-	const endTimeMs = 1000
-	largeGenesis, keys := devkeys.Deal(protocol.Hash{}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 4, Executors: 1, Verifiers: 1})
-	first, err := protocol.NewCommittee(largeGenesis)
+const endTimeMs = 1000
+
+var lateTip, continuedTip = protocol.BlockHeader{TimeMs: endTimeMs - 1}, protocol.BlockHeader{TimeMs: endTimeMs + 1}
+
+// runAheadOfNetwork returns the failure of a node of role in epoch 2, or nil. The consensus nodes are in networkEpoch, and have tips.
+func runAheadOfNetwork(t *testing.T, role peer.Role, networkEpoch uint64, tips [4]protocol.BlockHeader) error {
+	largeGenesis, keys := devkeys.Deal(protocol.Hash{}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: len(tips), Executors: 1, Verifiers: 1})
+	committee, err := protocol.NewCommittee(largeGenesis)
 	require.NoError(t, err)
-	// The gateway has saved this epoch, so nothing verifies its transition.
-	enterNextEpoch := func(previous *protocol.Committee) *protocol.Committee {
-		next := *previous
-		next.Epoch, next.Previous, next.Transition = previous.Epoch+1, previous, &protocol.Transition{}
-		getLastResult(next.Transition).TimeMs = endTimeMs
-		return &next
+	for range 2 {
+		// The nodes have saved this epoch, so nothing verifies its transition.
+		next := *committee
+		next.Epoch, next.Previous, next.Transition = committee.Epoch+1, committee, &protocol.Transition{}
+		getLastResult(next.Transition).TimeMs, committee = endTimeMs, &next
 	}
-	second := enterNextEpoch(first)
-	late, continued := protocol.BlockHeader{TimeMs: endTimeMs - 1}, protocol.BlockHeader{TimeMs: endTimeMs + 1}
-	ended := continued
-	ended.ChainState.EndHeight = 1
-	for name, test := range map[string]struct {
-		network   *protocol.Committee
-		tips      [4]protocol.BlockHeader
-		isGivenUp bool
-	}{
-		"restored nodes": {first, [4]protocol.BlockHeader{late, late, late, late}, false},
-		"ending nodes":   {first, [4]protocol.BlockHeader{ended, ended, ended, ended}, false},
-		"f faulty nodes": {first, [4]protocol.BlockHeader{continued, late, late, late}, false},
-		"given up":       {first, [4]protocol.BlockHeader{continued, continued, late, late}, true},
-		"given up later": {second, [4]protocol.BlockHeader{continued, continued, late, late}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			world := simulation.NewWorld(1, simulation.Options{})
-			addNode := func(id peer.ID, config Config, register func(node.Env)) {
-				config.Host, config.StartRole = &testNode{}, func(env node.Env, _ *protocol.Committee, _ protocol.Identity) error {
-					register(env)
-					return nil
-				}
-				world.AddNode(id, func(env node.Env) error { return NewSupervisor(env, config).Start() })
-			}
-			for index, id := range first.ListIDs(peer.Consensus) {
-				addNode(id, Config{Committee: test.network, NodeKey: keys[id].NodeKey.Public()}, func(env node.Env) {
-					node.Handle(env, func(sender peer.ID, _ *protocol.Subscribe) {
-						env.Send(&protocol.ChainStatus{Tip: test.tips[index]}, sender)
-					}, peer.Gateway)
-				})
-			}
-			addNode(peer.ID{Role: peer.Gateway}, Config{Committee: enterNextEpoch(second), IsCurrent: func() bool { return false }}, func(env node.Env) {
-				node.Handle(env, func(peer.ID, *protocol.ChainStatus) {}, peer.Consensus)
-			})
-			world.RunFor(time.Minute)
-			if test.isGivenUp {
-				require.ErrorContains(t, world.Err(), "another ledger with this genesis")
-			} else {
-				require.NoError(t, world.Err())
-			}
+	world := simulation.NewWorld(1, simulation.Options{})
+	addNode := func(id peer.ID, config Config, register func(node.Env)) {
+		if id.Role != peer.Gateway {
+			config.NodeKey = keys[id].NodeKey.Public()
+		}
+		config.Host, config.StartRole = &testNode{}, func(env node.Env, _ *protocol.Committee, _ protocol.Identity) error {
+			register(env)
+			return nil
+		}
+		world.AddNode(id, func(env node.Env) error { return NewSupervisor(env, config).Start() })
+	}
+	for index, id := range committee.ListIDs(peer.Consensus) {
+		addNode(id, Config{Committee: committee.FindByEpoch(networkEpoch)}, func(env node.Env) {
+			node.Handle(env, func(sender peer.ID, _ *protocol.Subscribe) { env.Send(&protocol.ChainStatus{Tip: tips[index]}, sender) }, role)
 		})
 	}
+	addNode(peer.ID{Role: role}, Config{Committee: committee, IsCurrent: func() bool { return false }}, func(env node.Env) {
+		node.Handle(env, func(peer.ID, *protocol.ChainStatus) {}, peer.Consensus)
+	})
+	world.RunFor(time.Minute)
+	return world.Err()
+}
+
+func TestGatewayFailsOnlyIfMoreThanFNodesContinueAnEndedEpoch(t *testing.T) {
+	endedTip := continuedTip
+	endedTip.ChainState.EndHeight = 1
+	for epoch := range uint64(2) {
+		run := func(tips ...protocol.BlockHeader) error {
+			return runAheadOfNetwork(t, peer.Gateway, epoch, [4]protocol.BlockHeader(tips))
+		}
+		require.NoError(t, run(lateTip, lateTip, lateTip, lateTip), "restored nodes")
+		require.NoError(t, run(endedTip, endedTip, endedTip, endedTip), "nodes that end the epoch")
+		require.NoError(t, run(continuedTip, lateTip, lateTip, lateTip), "f faulty nodes")
+		require.ErrorContains(t, run(continuedTip, continuedTip, lateTip, lateTip), "another ledger with this genesis")
+	}
+}
+
+func TestMemberInAGivenUpEpochFails(t *testing.T) {
+	var checkErr error
+	if err := runAheadOfNetwork(t, peer.Executor, 0, [4]protocol.BlockHeader{continuedTip, continuedTip, continuedTip, continuedTip}); err == nil {
+		checkErr = errors.New("an executor keeps running in an epoch that all consensus nodes contradict")
+	} else {
+		require.ErrorContains(t, err, "another ledger with this genesis")
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
