@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/heap"
+	"container/list"
 	"context"
 	"sync"
 	"time"
@@ -12,16 +13,25 @@ const maxPausedPerSlot = 64
 
 // slotPool divides the time of its slots equally among the addresses that wait, by start-time fair queuing. It is safe for
 // concurrent use.
+//
+// No slice starves. With at most n open slices, those that overtake a waiter while virtualTime advances by t have debts of at
+// most n*t in total, and releaseSlice bounds the rest of their durations by n*t too. So, besides the slices that are open at its
+// request or at its grant, a slice waits for work of about 2*n*debt at most. Its debt is at most one duration for each slice that
+// its address may have open.
 type slotPool struct {
 	mutex                  sync.Mutex
 	freeCount, pausedCount int
 	maxPausedCount         int
 	// isSpareUsed concerns one further slot, which saves the only request of an address the wait for its first time slice.
 	isSpareUsed bool
-	// virtualTime is the latest startTime that has got a regular slot.
+	// shareCount counts the addresses with an open slice.
+	shareCount int
+	// virtualTime is the startTime of an address without debt. It is at least each startTime that has got a slot.
 	virtualTime  time.Duration
 	arrivalCount uint64
 	waiters      sliceQueue
+	// arrivals holds the waiters too, the oldest first.
+	arrivals list.List
 }
 
 // poolShare is the state of one address in a slotPool, whose mutex it requires.
@@ -38,11 +48,16 @@ type timeSlice struct {
 	// startTime is a virtual time, and arrivalIndex breaks its ties.
 	startTime    time.Duration
 	arrivalIndex uint64
+	// debt is the amount by which startTime exceeded the pool's virtualTime at the request.
+	debt time.Duration
 	// queueIndex is -1 once granted is closed.
 	queueIndex int
+	arrival    *list.Element
 	granted    chan struct{}
 	grantedAt  time.Time
 	isSpare    bool
+	// hasOvertaken means that an older slice was still waiting at grantedAt.
+	hasOvertaken bool
 }
 
 func newSlotPool(slotCount int) *slotPool {
@@ -70,15 +85,18 @@ func (p *slotPool) requestSlice(share *poolShare, mayUseSpare bool) *timeSlice {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.arrivalCount++
-	share.openCount++
-	slice := &timeSlice{share: share, startTime: max(share.virtualTime, p.virtualTime), arrivalIndex: p.arrivalCount, queueIndex: -1}
+	if share.openCount++; share.openCount == 1 {
+		p.shareCount++
+	}
+	debt := max(share.virtualTime-p.virtualTime, 0)
+	slice := &timeSlice{share: share, startTime: p.virtualTime + debt, debt: debt, arrivalIndex: p.arrivalCount, queueIndex: -1}
 	switch {
 	case p.freeCount > 0:
 		p.grantSlot(slice)
 	case mayUseSpare && share.openCount == 1 && !p.isSpareUsed:
 		p.isSpareUsed, slice.isSpare, slice.grantedAt = true, true, time.Now()
 	default:
-		slice.granted = make(chan struct{})
+		slice.granted, slice.arrival = make(chan struct{}), p.arrivals.PushBack(slice)
 		heap.Push(&p.waiters, slice)
 	}
 	return slice
@@ -94,16 +112,30 @@ func (p *slotPool) grantSlot(slice *timeSlice) {
 func (p *slotPool) releaseSlice(slice *timeSlice) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	slice.share.openCount--
+	share, shareCount := slice.share, p.shareCount
+	if share.openCount--; share.openCount == 0 {
+		p.shareCount--
+	}
 	if slice.queueIndex >= 0 {
 		heap.Remove(&p.waiters, slice.queueIndex)
+		p.arrivals.Remove(slice.arrival)
 		return
 	}
-	slice.share.virtualTime = max(slice.share.virtualTime, slice.startTime) + time.Since(slice.grantedAt)
+	duration := time.Since(slice.grantedAt)
 	if slice.isSpare {
-		p.isSpareUsed = false
-	} else if p.freeCount++; len(p.waiters) > 0 {
+		// The spare slot does not advance p.virtualTime, so a sum of its slices would be a debt without a bound.
+		p.isSpareUsed, share.virtualTime = false, max(share.virtualTime, slice.startTime-slice.debt+duration)
+		return
+	}
+	share.virtualTime = max(share.virtualTime, slice.startTime) + duration
+	if slice.hasOvertaken {
+		// Grants alone do not advance p.virtualTime while new addresses keep arriving, because they have no debt.
+		p.virtualTime += max(duration-slice.debt, 0) / time.Duration(shareCount)
+	}
+	if p.freeCount++; len(p.waiters) > 0 {
 		next := heap.Pop(&p.waiters).(*timeSlice)
+		next.hasOvertaken = next.arrival != p.arrivals.Front()
+		p.arrivals.Remove(next.arrival)
 		p.grantSlot(next)
 		close(next.granted)
 	}
