@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 	"context"
@@ -45,7 +46,7 @@ type poolShare struct {
 // timeSlice is one use of a slot.
 type timeSlice struct {
 	share *poolShare
-	// startTime is a virtual time, and arrivalIndex breaks its ties.
+	// startTime is a virtual time, and debt and then arrivalIndex break its ties.
 	startTime    time.Duration
 	arrivalIndex uint64
 	// debt is the amount by which startTime exceeded the pool's virtualTime at the request.
@@ -164,7 +165,8 @@ type sliceQueue []*timeSlice
 func (q sliceQueue) Len() int { return len(q) }
 
 func (q sliceQueue) Less(i, j int) bool {
-	return q[i].startTime < q[j].startTime || q[i].startTime == q[j].startTime && q[i].arrivalIndex < q[j].arrivalIndex
+	a, b := q[i], q[j]
+	return cmp.Or(cmp.Compare(a.startTime, b.startTime), cmp.Compare(a.debt, b.debt), cmp.Compare(a.arrivalIndex, b.arrivalIndex)) < 0
 }
 
 func (q sliceQueue) Swap(i, j int) {

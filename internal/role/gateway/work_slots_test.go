@@ -63,16 +63,18 @@ func (l *slotLoad) startRequests(parent context.Context, client string, class wo
 }
 
 func TestShortWorkWaitsForOneSliceOfLongWork(t *testing.T) {
+	// The number of slots must not depend on the machine.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	synctest.Test(t, func(t *testing.T) {
 		load := newSlotLoad()
 		defer load.group.Wait()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
+		// The request does not get the spare slot.
+		load.service.slots[archiveWork].isSpareUsed = true
 		for index := range 16 {
 			load.startRequests(ctx, fmt.Sprint("flood", index), archiveWork, 2*countClassSlots())
 		}
-		// The request does not get the spare slot.
-		load.service.slots[archiveWork].requestSlice(new(poolShare), true)
 		for range 10 {
 			time.Sleep(50 * time.Millisecond)
 			requestCtx, cancelRequest := context.WithTimeout(ctx, 3*sliceDuration)
