@@ -17,3 +17,5 @@ A virtual clock with a fixed rate for each address stops favouring light address
 **Test.** `TestShortWorkWaitsForOneSliceOfLongWork`, `TestAddressesGetEqualTimeWhateverTheLengthOfTheirWork`, `TestComputingRemoteWorkStaysWithinItsSlotsAndEndsWithItsCaller`, `TestPastReadEndsWhenItsCallerLeaves`.
 
 **Cost.** A paused read drops its decoded chunks. A page's 2 s include its pauses, so pages are shorter on a busy gateway. Long reads from a slow archive no longer overlap beyond the slots of their class.
+
+**Later corrections.** [New addresses starved returning ones](new-addresses-starve-returning-ones.md), and [long reads still blocked others in two cases](paused-reads-block-lookups.md).

@@ -26,10 +26,13 @@ const (
 	maxCursorBytes = 64
 )
 
-// startPageTimer returns a function that reports whether a page must end, because maxPageTime has passed or its client has left.
+// startPageTimer returns a function that reports whether a page must end, because maxPageTime has passed, it cannot pause for
+// other addresses, or its client has left.
 func startPageTimer(ctx context.Context) (isOverdue func() bool) {
 	deadline := time.Now().Add(maxPageTime)
-	return func() bool { return gateway.YieldWorkSlot(ctx) != nil || time.Now().After(deadline) }
+	return func() bool {
+		return gateway.YieldWorkSlot(ctx) != nil || gateway.IsPauseRefused(ctx) || time.Now().After(deadline)
+	}
 }
 
 func newArgumentError(format string, arguments ...any) error {

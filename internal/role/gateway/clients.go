@@ -34,6 +34,8 @@ type clientLimits struct {
 	slots                                    clientSlots
 	shares                                   [workClassCount]poolShare
 	fetchTurn                                *semaphore.Weighted
+	// receiptSlots replaces slots for GetReceipt, because paused work keeps those until it ends.
+	receiptSlots *semaphore.Weighted
 	// priorityTokenCount grows by one for each fee that the address's transactions paid, and each token orders
 	// one conditional transaction outside the budgets. Only the loop writes it.
 	priorityTokenCount atomic.Int64
@@ -63,12 +65,13 @@ func newClientTable() *clientTable {
 func (t *clientTable) getClientLimits(client string) *clientLimits {
 	return t.limits.GetOrCreate(client, func() *clientLimits {
 		return &clientLimits{
-			requests:    rate.NewLimiter(requestsPerSecond, requestBurst),
-			unpaid:      rate.NewLimiter(unpaidPerSecond, unpaidBurst),
-			forgeries:   rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
-			conditional: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
-			slots:       newClientSlots(),
-			fetchTurn:   semaphore.NewWeighted(1),
+			requests:     rate.NewLimiter(requestsPerSecond, requestBurst),
+			unpaid:       rate.NewLimiter(unpaidPerSecond, unpaidBurst),
+			forgeries:    rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
+			conditional:  rate.NewLimiter(conditionalPerSecond, conditionalBurst),
+			slots:        newClientSlots(),
+			receiptSlots: semaphore.NewWeighted(int64(countClassSlots())),
+			fetchTurn:    semaphore.NewWeighted(1),
 		}
 	})
 }

@@ -27,7 +27,9 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 	if request.Msg.Height != nil {
 		class = s.selectWorkClass(*request.Msg.Height + 1)
 	}
-	err = s.runWork(ctx, client, class, func() error {
+	work := s.newRunningWork(client, class)
+	work.isCharged = true // By acquireItems.
+	err = work.runWork(ctx, func() error {
 		height, values, err := s.gateway.readValues(ctx, keys, request.Msg.Height)
 		if err != nil {
 			return err

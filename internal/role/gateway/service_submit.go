@@ -189,10 +189,18 @@ func (s *service) GetReceipt(ctx context.Context, request *connect.Request[remin
 	if err != nil {
 		return nil, err
 	}
-	return AnswerFromArchive(ctx, Backend{s}, request, 1, func() (*remintv1.GetReceiptResponse, error) {
-		update, err := s.gateway.FindReceipt(id)
-		return &remintv1.GetReceiptResponse{Outcome: ConvertOutcome(&update, s.gateway.storefront.GetCodeName)}, err
+	client := IdentifyCaller(request)
+	work := s.newRunningWork(client, s.selectWorkClass(1))
+	work.clientSlots = s.gateway.clients.getClientLimits(client).receiptSlots
+	var update Update
+	err = work.runWork(ctx, func() (err error) {
+		update, err = s.gateway.FindReceipt(id)
+		return err
 	})
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	return connect.NewResponse(&remintv1.GetReceiptResponse{Outcome: ConvertOutcome(&update, s.gateway.storefront.GetCodeName)}), nil
 }
 
 // ParseTransactionID returns the ID in data, or an invalid_argument error.

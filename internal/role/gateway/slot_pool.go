@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// maxPausedPerSlot bounds the unfinished responses of paused work. Further work keeps its slot until it ends.
+// maxPausedPerSlot bounds the unfinished responses of paused work that no quota covers. See IsPauseRefused.
 const maxPausedPerSlot = 64
 
 // slotPool divides the time of its slots equally among the addresses that wait, by start-time fair queuing. It is safe for

@@ -65,9 +65,15 @@ func newClientSlots() (slots clientSlots) {
 
 // runningWork is one call of runWork, or the work of a jsonSlot.
 type runningWork struct {
-	pool   *slotPool
-	class  workClass
-	limits *clientLimits
+	pool  *slotPool
+	class workClass
+	share *poolShare
+	// clientSlots bounds the work that the address has begun.
+	clientSlots *semaphore.Weighted
+	// isCharged means that a quota covers the memory that the work holds during a pause, so maxPausedPerSlot does not apply.
+	isCharged bool
+	// isPauseRefused means that the work has used its time slice, but maxPausedPerSlot has made it continue.
+	isPauseRefused bool
 	// lease is nil outside remoteWork.
 	lease *time.Timer
 
@@ -78,7 +84,8 @@ type runningWork struct {
 }
 
 func (s *service) newRunningWork(client string, class workClass) *runningWork {
-	return &runningWork{pool: s.slots[class], class: class, limits: s.gateway.clients.getClientLimits(client)}
+	limits := s.gateway.clients.getClientLimits(client)
+	return &runningWork{pool: s.slots[class], class: class, share: &limits.shares[class], clientSlots: limits.slots[class]}
 }
 
 // currentWorkKey is the context key of an atomic.Pointer to the request's runningWork.
@@ -92,12 +99,15 @@ func allowYielding(ctx context.Context) context.Context {
 // runWork runs work for client when a slot of class is free. One address can use every slot, but addresses that wait get
 // equal time. Work of many steps must call YieldWorkSlot between them.
 func (s *service) runWork(ctx context.Context, client string, class workClass, work func() error) error {
-	w := s.newRunningWork(client, class)
+	return s.newRunningWork(client, class).runWork(ctx, work)
+}
+
+func (w *runningWork) runWork(ctx context.Context, work func() error) error {
 	defer w.releaseSlots()
 	if err := w.waitForSlots(ctx, true, func() {}); err != nil {
 		return err
 	}
-	if class == remoteWork {
+	if w.class == remoteWork {
 		w.lease = time.AfterFunc(remoteSlotLease, w.releaseSlots)
 		defer w.lease.Stop()
 	}
@@ -116,12 +126,25 @@ func YieldWorkSlot(ctx context.Context) error {
 
 // yieldWorkSlot is YieldWorkSlot for work with a cache. It calls releaseMemory before a pause.
 func yieldWorkSlot(ctx context.Context, releaseMemory func()) error {
-	if current, isRequest := ctx.Value(currentWorkKey{}).(*atomic.Pointer[runningWork]); isRequest && ctx.Err() == nil {
-		if w := current.Load(); w != nil {
-			return w.yieldSlot(ctx, releaseMemory)
-		}
+	if w := getCurrentWork(ctx); w != nil && ctx.Err() == nil {
+		return w.yieldSlot(ctx, releaseMemory)
 	}
 	return ctx.Err()
+}
+
+// IsPauseRefused reports whether the latest YieldWorkSlot of the request with ctx had to keep a slot that others wait for, because
+// too much work is paused. Work that can end early with a partial result must then do so.
+func IsPauseRefused(ctx context.Context) bool {
+	w := getCurrentWork(ctx)
+	return w != nil && w.isPauseRefused
+}
+
+// getCurrentWork returns nil outside runWork or outside a request.
+func getCurrentWork(ctx context.Context) *runningWork {
+	if current, isRequest := ctx.Value(currentWorkKey{}).(*atomic.Pointer[runningWork]); isRequest {
+		return current.Load()
+	}
+	return nil
 }
 
 func (w *runningWork) yieldSlot(ctx context.Context, releaseMemory func()) error {
@@ -137,11 +160,13 @@ func (w *runningWork) yieldSlot(ctx context.Context, releaseMemory func()) error
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.slice != nil {
-		if !w.pool.beginPause() {
+	if w.slice != nil && !w.isCharged {
+		if w.isPauseRefused = !w.pool.beginPause(); w.isPauseRefused {
 			return nil
 		}
 		defer w.pool.endPause()
+	}
+	if w.slice != nil {
 		w.pool.releaseSlice(w.slice)
 		w.slice = nil
 	}
@@ -150,14 +175,14 @@ func (w *runningWork) yieldSlot(ctx context.Context, releaseMemory func()) error
 
 // waitForSlots takes the slots that w lacks. It calls beforeWait unless they are free.
 func (w *runningWork) waitForSlots(ctx context.Context, mayUseSpare bool, beforeWait func()) (err error) {
-	if slots := w.limits.slots[w.class]; !w.hasClientSlot && !slots.TryAcquire(1) {
+	if !w.hasClientSlot && !w.clientSlots.TryAcquire(1) {
 		beforeWait()
-		if err := slots.Acquire(ctx, 1); err != nil {
+		if err := w.clientSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
 	}
 	w.hasClientSlot = true
-	w.slice, err = w.pool.acquireSlice(ctx, &w.limits.shares[w.class], mayUseSpare, beforeWait)
+	w.slice, err = w.pool.acquireSlice(ctx, w.share, mayUseSpare, beforeWait)
 	return cmp.Or(err, ctx.Err())
 }
 
@@ -168,7 +193,7 @@ func (w *runningWork) releaseSlots() {
 		w.pool.releaseSlice(w.slice)
 	}
 	if w.hasClientSlot {
-		w.limits.slots[w.class].Release(1)
+		w.clientSlots.Release(1)
 	}
 	w.slice, w.hasClientSlot = nil, false
 }

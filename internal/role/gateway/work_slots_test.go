@@ -122,3 +122,18 @@ func TestComputingRemoteWorkStaysWithinItsSlotsAndEndsWithItsCaller(t *testing.T
 		require.Equal(t, countClassSlots(), load.service.slots[remoteWork].freeCount)
 	})
 }
+
+func TestWorkLearnsThatItsPauseIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newSlotLoad().service, allowYielding(t.Context())
+		require.NoError(t, s.runWork(ctx, "player", archiveWork, func() error {
+			for _, maxPausedCount := range []int{1, 0, 1} {
+				s.slots[archiveWork].maxPausedCount = maxPausedCount
+				time.Sleep(sliceDuration)
+				require.NoError(t, YieldWorkSlot(ctx))
+				require.Equal(t, maxPausedCount == 0, IsPauseRefused(ctx))
+			}
+			return nil
+		}))
+	})
+}
