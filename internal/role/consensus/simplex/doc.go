@@ -64,6 +64,7 @@
 // The slow nodes are the f slowest to sign and sync a vote. Between distant regions, all but the f+1 or more with the lowest round trips
 // are remote. A period has 4 views for each node, from 48 to 256. A view times out after 250 ms and four voting rounds.
 // Repeated timeouts grow by half, but by no more than a quarter of the time since the last finalization, and up to a minute.
+// The quarter does not apply up to 8 measured rounds, each of which is the node's latest sync of a vote plus the round trip to its nearest quorum.
 //
 // A node signs Nullify without waiting for the view's timeout:
 //
@@ -75,12 +76,14 @@
 //     disconnected and rejoining nodes may be all but one of those.
 //
 // The timeouts grow only if proposals turn out to be late, or more than f views and leaders time out. They and the penalties start
-// again when a restarted node ends the absence of a quorum. When a quorum is connected again after a partition, the backoff falls to a second.
+// again when a restarted node ends the absence of a quorum. When a quorum is connected again after a partition, the backoff falls to a second,
+// or to those 8 rounds.
 //
 // # Progress
 //
-// Let q honest nodes be connected, with delays below their timeouts and clocks within ClockSkewMs. Let T be the view timeout before any backoff.
-// No leader can raise T beyond a constant and a multiple of the round trips. Whatever the other nodes send:
+// Let q honest nodes be connected, with delays below their timeouts and clocks within ClockSkewMs. Let T be the view timeout before any backoff,
+// or 8 measured rounds if that is more. No leader can raise T beyond a constant and a multiple of the honest nodes' round trips and syncs.
+// Whatever the other nodes send:
 //
 //  1. Every view ends. An honest node gets its notarization, or all of them time out and sign Nullify. A node that stays behind or is
 //     locked requests certificates separately for each reason, and of random peers, so no false claim hides a request.
@@ -111,7 +114,7 @@
 //
 // Certificates are not relayed. Each Votes message names the sender's view and is repeated while a view lasts, and a
 // node that stays behind requests the certificates. It fetches missing blocks by ID, and finalized history in
-// bounded runs.
+// bounded runs. A run also supplies a missing block and its ancestors before its finalization is confirmed.
 //
 // # Clones
 //

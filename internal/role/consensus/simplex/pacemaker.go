@@ -26,6 +26,8 @@ const (
 	maxViewTimeout = time.Minute
 	// The backoff adds at most 1/stallTimeDivisor of the time since the last finalization.
 	stallTimeDivisor = 4
+	// Regardless of that time, the backoff may reach measuredRoundCount times getMeasuredRound.
+	measuredRoundCount = 8
 	// resendInterval has no backoff, which would delay the end of a partition. A repeat costs less than
 	// the views that it stands in for.
 	resendInterval = 250 * time.Millisecond
@@ -46,6 +48,8 @@ type pacemaker struct {
 	// voteDelay is the moving average of the time that this node takes to sign and sync a vote. It depends only on the
 	// node's own processor and disk, so a faulty leader cannot raise it by sending a proposal late.
 	voteDelay time.Duration
+	// lastVoteDelay is the latest sample of voteDelay, without its limit.
+	lastVoteDelay time.Duration
 	// roundTrips is measured at the start of each view.
 	roundTrips roundTrips
 	// timeoutCount counts the views and leaders that timed out since the last finalization, and proposedTimeoutCount
@@ -118,14 +122,19 @@ func (p *pacemaker) recordTimeout(now time.Time) {
 	p.stallTime = now.Sub(p.stalledSince).Abs()
 }
 
+// getMeasuredRound returns the time of one voting round by this node's disk and links. Faulty nodes cannot raise it
+// while a quorum of honest ones is connected.
+func (p *pacemaker) getMeasuredRound() time.Duration { return p.lastVoteDelay + p.roundTrips.quorum }
+
 // applyBackoff lengthens timeout once the timeouts have proved too short: two views with a proposal timed
 // out, or more views than faulty leaders explain. Leaders that never propose therefore cause no backoff. Faulty nodes can
-// make many leaders fail quickly, so the backoff never exceeds a part of the time that has really passed.
+// make many leaders fail quickly, so the backoff exceeds a part of the time that has really passed only if this node's
+// own measurements show that votes are slow.
 func (p *pacemaker) applyBackoff(timeout time.Duration) time.Duration {
 	exponent := max(p.proposedTimeoutCount-1, p.timeoutCount-max(p.faultBound, 1), 0)
 	limit := maxViewTimeout
 	if p.stallTime > 0 {
-		limit = min(limit, timeout+p.stallTime/stallTimeDivisor)
+		limit = min(limit, max(timeout+p.stallTime/stallTimeDivisor, measuredRoundCount*p.getMeasuredRound()))
 	}
 	return max(timeout, time.Duration(min(float64(timeout)*math.Pow(backoffFactor, float64(exponent)), float64(limit))))
 }
@@ -146,6 +155,7 @@ func (p *pacemaker) recordNotarization(r *round, now time.Time) {
 }
 
 func (p *pacemaker) recordVoteDelay(sample time.Duration) {
+	p.lastVoteDelay = sample
 	p.voteDelay += (min(max(sample, 0), maxVoteDelaySample) - p.voteDelay) / voteDelaySamples
 }
 
