@@ -182,3 +182,22 @@ func TestRejoinTakesNoFinalizationWithOneHonestVote(t *testing.T) {
 	require.Equal(t, rejoinFinished, f.engine.rejoin.step)
 	require.Zero(t, f.engine.views.finalized.View)
 }
+
+// Only the sender holds the finalization of the run, and no peer answers a fetchRequest.
+func TestUnconfirmedRunSuppliesTheNotarizedBranch(t *testing.T) {
+	f := newFixture(t)
+	run, parent := &protocol.FinalizedBlocks{}, f.engine.Chain.GetTip()
+	for range 4 {
+		block := f.makeProposal(parent).Block
+		run.Blocks, parent = append(run.Blocks, block), &block.Header
+	}
+	notarized := &run.Blocks[2].Header
+	f.sendQuorum(Ballot{Notarize, notarized.View, notarized.ComputeID()})
+	finalize := Ballot{Finalize, parent.View, parent.ComputeID()}
+	f.cloneBallots, run.Finalization = []Ballot{finalize}, f.makeCertificate(finalize).Quorum
+	f.engine.fetcher.appendRun(f.engine.others[0], run, f.engine.fetcher.getRunHeight, nil)
+	f.RunFor(time.Second)
+	require.True(t, f.hasSent(Finalize, notarized.View))
+	require.Zero(t, f.engine.Chain.GetTip().Height)
+	require.Nil(t, f.engine.blocks.pending[finalize.BlockID], "a descendant of the notarized block")
+}

@@ -295,6 +295,7 @@ func (f *fetcher) appendRun(sender peer.ID, run *protocol.FinalizedBlocks, getNe
 			f.env.Logger().Warn("refusing finalized blocks of another ledger with this genesis", "sender", sender, "height", nextHeight)
 			return true
 		case !f.confirmer.isConfirmed(finalization.Ballot):
+			f.addMissingBlocks(blocks)
 			return false
 		}
 		f.onCertificate(finalization)
@@ -311,6 +312,19 @@ func (f *fetcher) appendRun(sender peer.ID, run *protocol.FinalizedBlocks, getNe
 			f.confirmer.submitReply(&waitingReply{sender, runReplyKind, []ballotClaim{claim}, apply})
 		}
 	})
+}
+
+// addMissingBlocks takes the missing block and its ancestors from the blocks of a verified run whose finalization is not confirmed.
+// Their IDs identify them, as in a fetchReply. That finalization may stay unconfirmed until this node votes again, for which it needs them.
+func (f *fetcher) addMissingBlocks(blocks []*protocol.Block) {
+	index := slices.IndexFunc(blocks, func(block *protocol.Block) bool { return block.Header.ComputeID() == f.missingBlock })
+	if index < 0 {
+		return
+	}
+	for _, block := range blocks[:index+1] {
+		f.blocks.addBlock(block.Header.ComputeID(), block)
+	}
+	f.onChange()
 }
 
 // verifyRun returns the finalization of a non-empty run, or nil if the run is invalid.
