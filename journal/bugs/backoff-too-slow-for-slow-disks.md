@@ -27,3 +27,7 @@ Median and longest pause in seconds after the onset, in the simulator with 4 nod
 **Test.** `consensus.TestTimeoutsAdaptToSlowSyncs`. Ordering resumes after 5 syncs, and after 7 without the fix.
 
 **Cost.** None without a timeout.
+
+**Still open.** After the onset of a one-way delay of 10 s, the pause is 216 to 327 s, against 130 to 168 s in 832d8504 (8 seeds). With 20 s it is 432 to 707 s, against 273 to 347 s.
+The backoff is not the cause: without its limit the times are the same. Without the [rule against backdated blocks after a pause](pause-permits-backdated-blocks.md), the median
+at 10 s is that of 832d8504. That rule protects block time, so it stays. `consensus.TestOrderingAdaptsToADelayAboveTheBackdatingLimit` is expected to fail.
