@@ -84,7 +84,7 @@ func (g *connection) abandon(cause error) {
 // recordFailure ejects the gateway, unless err concerns only one request.
 // It returns err with the gateway's address.
 func (g *connection) recordFailure(err error) error {
-	if isMissingHistory(err) || errors.Is(err, errCountMismatch) {
+	if isMissingHistory(err) || errors.Is(err, errCountMismatch) || errors.Is(err, errBatchRejected) {
 		g.reconnect()
 	} else if !isRejection(err) && !errors.Is(err, errBehind) && connect.CodeOf(err) != connect.CodeResourceExhausted {
 		g.reconnect()

@@ -195,9 +195,10 @@ func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 	}
 	s.reached, s.sealedHeight = s.start, 0
 	err := s.receiveResponses(ctx, g)
-	if isRejection(err) || errors.Is(err, ErrInvalidProof) || errors.Is(err, ErrStale) {
+	if isRejection(err) || errors.Is(err, ErrInvalidProof) {
 		delete(s.resumptions, g.gateway)
-	} else if s.last.IsBefore(s.start) || s.reached.Height < s.sealedHeight {
+	} else if isShort := s.last.IsBefore(s.start) || s.reached.Height < s.sealedHeight; isShort && !errors.Is(err, ErrStale) {
+		// A stale gateway neither moves nor drops the cursor of another one behind its URL.
 		s.resumptions[g.gateway] = s.reached
 	}
 	return err

@@ -35,6 +35,8 @@ type gateway struct {
 	submissions     coalescer[*submission]
 	retries         coalescer[*submission]
 	reads           coalescer[*read]
+	// singleReads has one element for each open request of sendSingleRead.
+	singleReads chan struct{}
 	// isEjected holds from a failure until readmit has seen the gateway catch up.
 	isEjected atomic.Bool
 	// withheldCount is the number of streams that have withheld the outcome of a trial.
@@ -48,6 +50,7 @@ func newGateway(c *Client, index int, address string) (*gateway, error) {
 	}
 	g := &gateway{client: c, address: address, url: url, bit: 1 << index, reconnectBudget: rate.NewLimiter(reconnectsPerSecond, reconnectBurst)}
 	g.isPreferred = c.config.PreferredCount == 0 || index < c.config.PreferredCount
+	g.singleReads = make(chan struct{}, maxSingleReads)
 	g.current.Store(newConnection(g))
 	g.submissions.send = func(submissions []*submission) { g.sendSubmissions(submissions, 0) }
 	g.retries.send, g.reads.send = g.sendRetries, g.sendReads

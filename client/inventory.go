@@ -55,7 +55,8 @@ func (c *Client) ListFilteredItems(ctx context.Context, account uint64, filter I
 	case err == nil && cursor.rowCount == 0 && result.TotalCount != nil && result.NextCursor != "":
 		c.inventories.setSource(account, result.IndexedHeight, f.source)
 	case f.first != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable)):
-		f.first.eject(true)
+		// Honest gateways also refuse an old height, so only a wrong count suggests a forgery.
+		f.first.eject(errors.Is(err, errCountMismatch))
 	}
 	return result, err
 }

@@ -63,7 +63,13 @@ func (c *Client) readPastKeys(ctx context.Context, query Query) (Answer, error) 
 
 func (c *Client) startRead(ctx context.Context, query Query, callback func(Answer, error)) {
 	r := &read{call: call[Answer]{client: c, ctx: ctx, callback: callback}, query: query, minHeight: c.SealedHeight()}
-	r.enqueue = func(g *gateway) { g.reads.add(r) }
+	r.enqueue = func(g *gateway) {
+		if (r.batchRejected&^r.rejected)&g.bit != 0 {
+			go g.sendSingleRead(r)
+		} else {
+			g.reads.add(r)
+		}
+	}
 	r.start(1)
 }
 
@@ -74,10 +80,11 @@ type read struct {
 	// minHeight is the least height of a latest-height answer.
 	minHeight uint64
 	// rejected holds the gateways that rejected the query or forged an answer, stale those that lag, and unreachable those that
-	// gave no answer. They and finalRejection, the latest failure for which isFinalRejection holds, require mutex.
-	rejected, stale, unreachable gatewaySet
-	finalRejection               error
-	failureCount                 atomic.Int32
+	// gave no answer. batchRejected holds those that rejected a batch with the query, and so get it alone next.
+	// They and finalRejection, the latest failure for which isFinalRejection holds, require mutex.
+	rejected, batchRejected, stale, unreachable gatewaySet
+	finalRejection                              error
+	failureCount                                atomic.Int32
 }
 
 func compareMinHeights(a, b *read) int { return cmp.Compare(a.minHeight, b.minHeight) }
@@ -87,6 +94,9 @@ func (r *read) handleFailure(g *gateway, failure error) {
 	r.mutex.Lock()
 	isUnanimous, isLastRound := false, r.roundCount+1 >= maxFailedRounds
 	switch gatewayCount := len(r.client.gateways); {
+	case errors.Is(failure, errBatchRejected):
+		r.batchRejected |= g.bit
+		r.unreachable, r.stale = r.unreachable&^g.bit, r.stale&^g.bit
 	case isRejection(failure):
 		r.rejected |= g.bit
 		isUnanimous = (r.rejected|r.stale).count() == gatewayCount && (isLastRound || isFinalRejection(failure))
@@ -118,16 +128,17 @@ func (r *read) handleFailure(g *gateway, failure error) {
 	r.retry(g, failure, minDelay)
 }
 
-// sendReads makes one request for each height among reads.
+// sendReads makes one request for each batchKey among reads.
 func (g *gateway) sendReads(reads []*read) {
-	groups := map[queryHeight][]*read{}
+	groups := map[batchKey][]*read{}
 	for _, r := range reads {
 		if !r.isDone.Load() {
-			groups[r.query.height] = append(groups[r.query.height], r)
+			key := r.query.makeBatchKey()
+			groups[key] = append(groups[key], r)
 		}
 	}
-	for height, group := range groups {
-		go g.getConnection().completeReads(height, group)
+	for key, group := range groups {
+		go g.getConnection().completeReads(key.height, group)
 	}
 }
 
@@ -148,11 +159,6 @@ type answerSource interface {
 	verifyAnswer(index int, r *read) (Answer, error)
 }
 
-// mayConcernOneQuery reports whether err is a rejection that one query can cause, such as an absent auction at a past height.
-func mayConcernOneQuery(err error) bool {
-	return isMissingHistory(err) || isRejection(err) && connect.CodeOf(err) == connect.CodeInvalidArgument
-}
-
 // startReadWatchdog is startDownloadWatchdog for a batch, whose size no caller has chosen either.
 func (g *connection) startReadWatchdog(reads []*read, timeout time.Duration) *watchdog {
 	if len(reads) > 1 && int(reads[0].failureCount.Load()) >= len(g.client.gateways) {
@@ -161,7 +167,7 @@ func (g *connection) startReadWatchdog(reads []*read, timeout time.Duration) *wa
 	return startWatchdog(g.client.ctx, timeout)
 }
 
-// completeReads sends reads in one request. If one of them may have failed it, each half gets its own.
+// completeReads sends reads in one request.
 func (g *connection) completeReads(height queryHeight, reads []*read) {
 	queries := make([]*remintv1.Query, len(reads))
 	for index, r := range reads {
@@ -186,9 +192,9 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 		source, err = g.requestLatestProof(g.startReadWatchdog(reads, g.getSilenceTimeout()), service, queries, slices.MinFunc(reads, compareMinHeights).minHeight)
 	}
 	if len(reads) > 1 && mayConcernOneQuery(err) {
-		go g.completeReads(height, reads[:len(reads)/2])
-		go g.completeReads(height, reads[len(reads)/2:])
-		return
+		if reads = g.retryRejectedBatch(reads, err); len(reads) == 0 {
+			return
+		}
 	}
 	receivedTime := time.Now()
 	for index := 0; err == nil && len(reads) > 0; index++ {

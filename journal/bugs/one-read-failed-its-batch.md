@@ -6,10 +6,13 @@
 
 **Cause.** Both clients put the reads of one height into one request. A gateway answers all queries of a request or none, and each retry was batched again.
 
-**Fix.** After `failed_precondition` or `invalid_argument`, both clients send each half of the batch separately, until only the rejected reads fail.
+**Fix.** Past reads of deletable records share no request with other reads. A `failed_precondition` or `invalid_argument` for a batch decides nothing: its reads move to the next gateway.
+If they return, each goes alone to the gateway that rejected it, in at most 16 open requests. After that gateway has rejected the read alone, its rejection of a batch counts too.
 
-**Why not in the gateway.** Released clients take an answer without proofs for a forgery, and released gateways reject a request with a new field. Splitting works with every gateway.
+**Failed attempt.** Both clients first split a rejected batch in halves, recursively. That caused [two regressions](splitting-a-batch-flooded-the-gateways.md).
+
+**Why not in the gateway.** Released clients take an answer without proofs for a forgery, and released gateways reject a request with a new field. Single requests work with every gateway.
 
 **Test.** `TestAbsentAuctionAtAPastHeightFailsNoOtherRead`, and `read-isolation.test.ts`.
 
-**Cost.** One rejected read among n adds about 2 log n requests. A batch of which every read is rejected, as at a pruned height, takes 2n - 1 requests in log n round trips.
+**Cost.** A batch of n reads that every gateway rejects, as at a pruned height, takes up to n more requests for each gateway.

@@ -6,8 +6,8 @@
 
 **Cause.** A batch had 3 s however steadily its bytes arrived, and its calls were then batched again.
 
-**Fix.** The timeout of a batch of reads or submissions restarts while it gets its share of 120 kbit/s and a caller waits. Only 16 KiB for each entry count, so a gateway cannot hold a call with padding.
-Both bursts now succeed, with 25 MB and 2.2 MB.
+**Fix.** The timeout of a batch of reads or submissions restarts while it gets its share of 120 kbit/s, a caller waits, and [every other gateway has failed recently](sdk-stayed-on-a-congested-gateway.md). Only 16 KiB for each entry count, so a gateway cannot hold a call with padding.
+Both bursts now succeed, with 32 MB and 2.6 MB.
 
 The Go client passed both, because its latest reads share one proof. Its batches now get the timeout of a slow download once every gateway has failed,
 which cut the scenario "slow link" from 40 s to 5 s.

@@ -3,7 +3,7 @@ import type { Event, ItemRow as ItemRowMessage, ListItemHistoryResponse } from "
 import { restoreSeals, type AnchoredResponse } from "./network/ancestry.js";
 import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
 import { BehindError, parseProgress, type Progress } from "./network/freshness.js";
-import type { Gateway } from "./network/gateway.js";
+import { CountMismatchError, type Gateway } from "./network/gateway.js";
 import { HistoryCheck, makeAccountHistory, makeItemHistory, type History } from "./network/history.js";
 import {
   findInventoryEnd,
@@ -122,6 +122,8 @@ type PageRequest<Row> = (
 ) => Promise<VerifiedPage<Row>>;
 
 interface PageChecks<Row> {
+  /** The gateway to ask first. */
+  first?: Gateway | undefined;
   /** The order of a list whose cursors are the gateway's. */
   order?: PageOrder<Row>;
   /** Set if the cursor names the height of the page, which then need not be recent. */
@@ -153,9 +155,10 @@ export class Storefront {
     const cursor = locateInInventory(options.cursor ?? "", drop, fixedHeight);
     const { position, height, rowCount } = cursor;
     const request = { account: id, withProofs: true, withCompleteness: true, ...(height !== undefined && { height }) };
+    let hasCountMismatch = false;
     return this.requestPage(
       pageOptions,
-      { hasFixedHeight: height !== undefined },
+      { hasFixedHeight: height !== undefined, first: this.inventorySources.getSource(id, cursor) },
       async (gateway, { limit }, call, attempt) => {
         const response = await this.requestAnchored((ancestry) =>
           gateway.storefront.listItems({ ...request, page: { cursor: position, limit }, ancestry }, call),
@@ -167,12 +170,17 @@ export class Storefront {
         if (drop !== undefined) return { ...page, ...restrictToDrop(page, drop, response.height) };
         if (totalCount === undefined || rowCount === undefined) return page;
         const hasUnknownRow = cursor.hasUnknownRow === true || page.unknownCount > 0;
-        const end = findInventoryEnd(response, rowCount, totalCount, hasUnknownRow);
-        if (rowCount === 0n && end.nextCursor) this.inventorySources.setSource(id, response.height, gateway);
-        return { ...page, ...end };
+        try {
+          const end = findInventoryEnd(response, rowCount, totalCount, hasUnknownRow);
+          if (rowCount === 0n && end.nextCursor) this.inventorySources.setSource(id, response.height, gateway);
+          return { ...page, ...end };
+        } catch (error) {
+          hasCountMismatch ||= error instanceof CountMismatchError;
+          throw error;
+        }
       },
     ).catch((error: unknown) => {
-      if (isRejectionError(error)) this.inventorySources.avoidSource(id, cursor);
+      if (isRejectionError(error)) this.inventorySources.avoidSource(id, cursor, hasCountMismatch);
       throw error;
     });
   }
@@ -362,7 +370,7 @@ export class Storefront {
 
   private requestPage<Row>(
     options: PageOptions,
-    { order, hasFixedHeight, readRow }: PageChecks<Row>,
+    { first, order, hasFixedHeight, readRow }: PageChecks<Row>,
     request: PageRequest<Row>,
   ): Promise<Page<Row>> {
     options = copyOptions(options, PAGE_OPTIONS);
@@ -372,29 +380,34 @@ export class Storefront {
     const { freshness, verifier } = this.session;
     const minHeight = verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
-      this.session.requestWithFailover(deadline, async (gateway, signal, attempt) => {
-        let progress: Progress | undefined;
-        const call = {
-          signal,
-          onHeader: (headers: Headers) => (progress = parseProgress(headers)),
-          // The time of the verification is not the gateway's.
-          onTrailer: () => {
-            attempt.stopTimer();
-          },
-        };
-        const page = {
-          nextCursor: "",
-          isComplete: false,
-          unknownCount: 0,
-          ...(await request(gateway, { cursor, limit }, call, attempt)),
-        };
-        await freshness.checkProgress(progress, 0n);
-        if (!hasFixedHeight) freshness.checkHeight(page.indexedHeight, minHeight);
-        if (order) checkPage(order, cursor, page);
-        // A read must follow these checks. It would replace the connection of a stale page, and their failure the new one.
-        if (readRow) await Promise.all(page.rows.map((row) => readRow(attempt, row, page.indexedHeight)));
-        return { ...page, nextCursor: page.nextCursor || undefined };
-      }),
+      this.session.requestWithFailover(
+        deadline,
+        async (gateway, signal, attempt) => {
+          let progress: Progress | undefined;
+          const call = {
+            signal,
+            onHeader: (headers: Headers) => (progress = parseProgress(headers)),
+            // The time of the verification is not the gateway's.
+            onTrailer: () => {
+              attempt.stopTimer();
+            },
+          };
+          const page = {
+            nextCursor: "",
+            isComplete: false,
+            unknownCount: 0,
+            ...(await request(gateway, { cursor, limit }, call, attempt)),
+          };
+          await freshness.checkProgress(progress, 0n);
+          if (!hasFixedHeight) freshness.checkHeight(page.indexedHeight, minHeight);
+          if (order) checkPage(order, cursor, page);
+          // A read must follow these checks. It would replace the connection of a stale page, and their failure the new one.
+          if (readRow) await Promise.all(page.rows.map((row) => readRow(attempt, row, page.indexedHeight)));
+          return { ...page, nextCursor: page.nextCursor || undefined };
+        },
+        undefined,
+        first,
+      ),
     );
   }
 

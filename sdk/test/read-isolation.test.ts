@@ -1,7 +1,10 @@
+import { fromBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { after, test, type TestContext } from "node:test";
+import { ReadRequestSchema } from "../src/generated/remint/v1/ledger_pb.js";
+import { ListItemsRequestSchema } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
-import { startDevnet } from "./devnet.js";
+import { startDevnet, submitOperation, TIMEOUT_MS } from "./devnet.js";
 
 const devnet = await startDevnet();
 after(() => devnet.stopNetwork());
@@ -18,4 +21,57 @@ test("an absent auction at a past height fails no other read", async () => {
       client.getAccount(account, { height }),
     ]).flat(),
   );
+});
+
+/** Makes gateway 1 answer a POST of method with failed_precondition if shouldReject holds for its body. */
+function rejectRequests(context: TestContext, method: string, shouldReject: (body: Uint8Array) => boolean): void {
+  const originalFetch = globalThis.fetch;
+  context.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
+    url.startsWith(`${devnet.gateways[1]}/`) && url.endsWith(`/${method}`) && shouldReject(init.body as Uint8Array)
+      ? Promise.resolve(Response.json({ code: "failed_precondition" }, { status: 400 }))
+      : originalFetch(url, init),
+  );
+}
+
+const createClient = (indexes: number[]) =>
+  devnet.createClient(indexes, { silenceTimeoutMs: TIMEOUT_MS, hedgeDelayMs: TIMEOUT_MS });
+
+test("a rejected batch moves to the next gateway", async (context) => {
+  const readCount = 64;
+  let queryCount = 0;
+  rejectRequests(context, "Read", (body) => (queryCount += fromBinary(ReadRequestSchema, body).queries.length) > 0);
+  const client = createClient([1, 2]);
+  await Promise.all(Array.from({ length: readCount }, (_, account) => client.getAccount(account, { height: 0 })));
+  assert.equal(queryCount, readCount);
+});
+
+test("the reads of a rejected batch get their own results in three rounds", async (context) => {
+  const readCount = 256;
+  let queryCount = 0;
+  rejectRequests(context, "Read", (body) => {
+    const { queries } = fromBinary(ReadRequestSchema, body);
+    queryCount += queries.length;
+    return queries.some(({ target }) => Number(target.value) % 2 === 1);
+  });
+  const client = createClient([1]);
+  await Promise.all(
+    Array.from({ length: readCount }, (_, account) => {
+      const answer = client.getAccount(account, { height: 0 });
+      return account % 2 === 1 ? assert.rejects(answer, sdk.UnavailableError) : answer;
+    }),
+  );
+  assert.ok(queryCount <= 3 * readCount, `queryCount=${queryCount}`);
+});
+
+test("a gateway that rejects the first page of an inventory gets no later page", async (context) => {
+  const [client, cursors] = [createClient([1, 2]), new Set<string | undefined>()];
+  await submitOperation(client, 101, { op: "transfer_item", drop: 0, serial: 101, to: 100 });
+  rejectRequests(
+    context,
+    "ListItems",
+    (body) => cursors.add(fromBinary(ListItemsRequestSchema, body).page?.cursor).size > 0,
+  );
+  const { nextCursor = "" } = await client.storefront.listItems(100, { limit: 1 });
+  assert.ok((await client.storefront.listItems(100, { cursor: nextCursor, limit: 1 })).isComplete);
+  assert.deepEqual([...cursors], [""]);
 });

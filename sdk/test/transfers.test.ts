@@ -8,12 +8,12 @@ import { TransferMonitor } from "../src/network/transfers.js";
 import { parseGatewayUrl } from "../src/network/url.js";
 import { queryAccount } from "../src/protocol/query.js";
 
-test("a batch of reads outlasts the silence timeout only while it arrives fast enough", async (context) => {
+test("a batch of reads outlasts the silence timeout only while it arrives fast enough, and no gateway may be faster", async (context) => {
   const [silenceTimeoutMs, readCount] = [1000, 20];
   context.mock.timers.enable({ apis: ["setTimeout"] });
   const answers = Array.from({ length: readCount }, () => ({ proofs: [new Uint8Array(8000)] }));
   const body = toBinary(ReadResponseSchema, create(ReadResponseSchema, { answers }));
-  const readAtRate = async (bytesPerSecond: number) => {
+  const readAtRate = async (bytesPerSecond: number, hasOtherFailed = true) => {
     const { readable, writable } = new TransformStream<Uint8Array, Uint8Array>();
     const response = new Response(readable, { headers: { "content-type": "application/proto" } });
     context.mock.method(globalThis, "fetch", () => Promise.resolve(response));
@@ -24,7 +24,7 @@ test("a batch of reads outlasts the silence timeout only while it arrives fast e
       silenceTimeoutMs,
       undefined as never,
       undefined as never,
-      new TransferMonitor(),
+      new TransferMonitor(() => [{ hasFailedRecently: () => hasOtherFailed }]),
     );
     const input = { query: queryAccount(1), height: undefined, minHeight: 0n };
     const results = Promise.allSettled(answers.map(() => gateway.reads.addEntry(input, new AbortController().signal)));
@@ -39,6 +39,7 @@ test("a batch of reads outlasts the silence timeout only while it arrives fast e
     return (await results).filter(({ status }) => status === "fulfilled").length;
   };
   assert.deepEqual([await readAtRate(20_000), await readAtRate(10_000)], [readCount, 0]);
+  assert.equal(await readAtRate(20_000, false), 0);
 });
 
 test("a transfer progresses only by a fair share of plausible bytes, and while a caller waits", () => {

@@ -27,6 +27,7 @@ export class Batcher<Input, Output> {
   constructor(
     private readonly maxRequestCount: number,
     private readonly sendBatch: (entries: BatchEntry<Input, Output>[]) => Promise<void>,
+    private readonly maxBatchSize = MAX_BATCH_SIZE,
   ) {}
 
   /** Entries with hasPriority are sent first, and share no request with the others. */
@@ -49,7 +50,7 @@ export class Batcher<Input, Output> {
 
   /** Reports whether the calls that wait for processor time may fill the next request. */
   private expectsEntries(): boolean {
-    return isInBurst() && this.priorityQueue.length === 0 && this.queue.length < MAX_BATCH_SIZE;
+    return isInBurst() && this.priorityQueue.length === 0 && this.queue.length < this.maxBatchSize;
   }
 
   /** Fails the entries that are not in a request yet. */
@@ -62,7 +63,7 @@ export class Batcher<Input, Output> {
     this.queue = this.queue.filter((entry) => !entry.signal.aborted);
     for (const queue of [this.priorityQueue, this.queue]) {
       while (queue.length > 0 && this.requestCount < this.maxRequestCount) {
-        void this.runRequest(queue.splice(0, MAX_BATCH_SIZE));
+        void this.runRequest(queue.splice(0, this.maxBatchSize));
       }
     }
   }

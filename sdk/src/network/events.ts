@@ -304,10 +304,11 @@ export async function* followEvents(
         session.verifier.forkSignal.throwIfAborted();
         const failure = gateway.recordFailure(error);
         failures.push(failure);
-        if (isRejection(error) || error instanceof InvalidProofError || error instanceof StaleAnswerError)
-          resumptions.delete(gateway);
-        else if (parseCursor(firstCursor) > parseCursor(cursor) || parseCursor(reachedCursor) >> 40n < sealedHeight)
-          resumptions.set(gateway, reachedCursor);
+        const isShort =
+          parseCursor(firstCursor) > parseCursor(cursor) || parseCursor(reachedCursor) >> 40n < sealedHeight;
+        if (isRejection(error) || error instanceof InvalidProofError) resumptions.delete(gateway);
+        // A stale gateway neither moves nor drops the cursor of another one behind its URL.
+        else if (isShort && !(error instanceof StaleAnswerError)) resumptions.set(gateway, reachedCursor);
         handleFailure(failure);
         if (isTimeout(error)) await waitForFirst([session.prober.avoidSilentGateways()], Infinity, signal);
         await waitForDelay(computeRetryDelay(failureCount++), signal);

@@ -1,6 +1,13 @@
 import { StaleAnswerError, TimeoutError } from "../errors.js";
 import { BehindError } from "./freshness.js";
-import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, isRejection, isTimeout, type Gateway } from "./gateway.js";
+import {
+  ARCHIVE_TIMEOUT_FACTOR,
+  BatchRejectionError,
+  isMissingHistory,
+  isRejection,
+  isTimeout,
+  type Gateway,
+} from "./gateway.js";
 import { makeRejectionError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
 import { computeRetryDelay, Deadline, waitForFirst, waitUnlessAborted } from "./timing.js";
 
@@ -34,9 +41,11 @@ const isFinalRejection = (error: unknown) => isRejection(error) && !isMissingHis
 function checkRound(failures: Error[], roundCount: number): void {
   const rejections = selectRejections(failures);
   const isFinal = failures.every(({ cause }) => isFinalRejection(cause));
-  // A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
-  const isBehind = failures.some(({ cause }) => cause instanceof BehindError);
-  if (isFinal || (rejections.length > 0 && roundCount >= MAX_FAILED_ROUNDS && !isBehind))
+  // A gateway that is only just behind, or has only rejected a batch, may be the honest one. No other overrules it.
+  const isUndecided = failures.some(
+    ({ cause }) => cause instanceof BehindError || cause instanceof BatchRejectionError,
+  );
+  if (isFinal || (rejections.length > 0 && roundCount >= MAX_FAILED_ROUNDS && !isUndecided))
     throw makeRejectionError(rejections, isFinalRejection);
 }
 
@@ -53,6 +62,7 @@ export class Failover<T extends object> {
     private readonly session: GatewayPool,
     private readonly deadline: Deadline,
     private readonly request: GatewayRequest<T>,
+    private readonly first?: Gateway,
   ) {}
 
   async findResult(rejectionLog?: RejectionLog): Promise<T> {
@@ -80,6 +90,8 @@ export class Failover<T extends object> {
   private async runRound(): Promise<T | undefined> {
     const { session, attempts, failures } = this;
     const untried = session.rankGateways().filter((gateway) => !attempts.has(gateway));
+    if (this.first && !this.first.isAvoided())
+      untried.sort((a, b) => Number(b === this.first) - Number(a === this.first));
     for (let startCount = 0; failures.size < session.gateways.length;) {
       if ([...attempts.values()].every(({ isOverdue }) => isOverdue)) {
         const timeoutCount = [...failures.values()].filter(({ cause }) => isTimeout(cause)).length;

@@ -12,6 +12,7 @@ import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/le
 import { StorefrontService } from "../generated/remint/v1/storefront_pb.js";
 import { IS_BROWSER } from "../platform.js";
 import type { Query } from "../protocol/query.js";
+import { isDeletable } from "../protocol/state.js";
 import { Batcher, type BatchEntry } from "./batcher.js";
 import { BehindError, type Freshness, type Progress } from "./freshness.js";
 import { monitorStream } from "./monitor.js";
@@ -21,7 +22,7 @@ import type { Transfer, TransferMonitor } from "./transfers.js";
 import { createGatewayTransport, RECORD_BYTES, USES_GET } from "./transport.js";
 import type { GatewayUrl } from "./url.js";
 
-const FAILURE_BACKOFF_MS = 2000;
+export const FAILURE_BACKOFF_MS = 2000;
 export const FORGERY_BACKOFF_MS = 60_000;
 /** How long a failure stays recent after its backoff. */
 const RECENT_FAILURE_MS = 30_000;
@@ -58,12 +59,22 @@ function mayConcernOneQuery(error: unknown): boolean {
 /** A wrong count on a later page of an inventory, which proves nothing against that page's gateway. */
 export class CountMismatchError extends InvalidProofError {}
 
-/** height is undefined for the latest sealed height. */
+/** The rejection of a batch, which may concern only another of its reads. */
+export class BatchRejectionError extends Error {}
+
+/** One read, at all of its gateways. height is undefined for the latest sealed height. */
 interface ReadInput {
   query: Query<unknown>;
   height: bigint | undefined;
   /** The least height of a latest answer. */
   minHeight: bigint;
+  /** Whether each gateway has rejected only a batch with this read, or also the read alone. */
+  rejections?: Map<Gateway, "batch" | "single">;
+}
+
+/** Returns a key that is equal for reads that may share a request. No gateway can prove a deletable key's past absence. */
+function makeBatchKey({ query, height }: ReadInput): string {
+  return height === undefined ? "" : `${height}.${query.keys.some(isDeletable)}`;
 }
 
 /**
@@ -106,6 +117,11 @@ export class Gateway {
     this.sendSubmissions(entries),
   );
   readonly reads = new Batcher<ReadInput, UnverifiedAnswer>(MAX_READ_REQUESTS, (entries) => this.sendReads(entries));
+  private readonly singleReads = new Batcher<ReadInput, UnverifiedAnswer>(
+    MAX_READ_REQUESTS,
+    (entries) => this.sendReads(entries),
+    1,
+  );
   /** The time of performance.now until which other gateways take precedence. */
   avoidedUntilMs = 0;
   /** When the latest part of any response arrived. With another transport than fetch, only a unary response counts. */
@@ -137,7 +153,8 @@ export class Gateway {
 
   /** Avoids the gateway, unless error concerns only one request. Returns error with the gateway's URL. */
   recordFailure(error: unknown): Error {
-    if (isMissingHistory(error) || error instanceof CountMismatchError) this.reconnect();
+    if (isMissingHistory(error) || error instanceof CountMismatchError || error instanceof BatchRejectionError)
+      this.reconnect();
     else if (!isRejection(error) && !(error instanceof BehindError))
       this.avoidFor(
         error instanceof InvalidProofError ? FORGERY_BACKOFF_MS : FAILURE_BACKOFF_MS + this.silenceTimeoutMs,
@@ -160,9 +177,15 @@ export class Gateway {
       .finally(() => (this.probe = undefined)));
   }
 
-  /** Reports whether a request of reads has recently been answered, or is still arriving. */
+  /** Sends input in a batch, or alone if that must show whether input has caused the rejection of its batch. */
+  requestRead(input: ReadInput, signal: AbortSignal): Promise<UnverifiedAnswer> {
+    return (input.rejections?.get(this) === "batch" ? this.singleReads : this.reads).addEntry(input, signal);
+  }
+
+  /** Reports whether a request of reads has recently been answered or is still arriving, and no gateway may be faster. */
   isDeliveringReads(): boolean {
-    return performance.now() - this.readProgressTimeMs < ARCHIVE_TIMEOUT_FACTOR * this.silenceTimeoutMs;
+    const isRecent = performance.now() - this.readProgressTimeMs < ARCHIVE_TIMEOUT_FACTOR * this.silenceTimeoutMs;
+    return isRecent && !this.transfers.hasAlternative(this);
   }
 
   isAvoided(): boolean {
@@ -178,6 +201,7 @@ export class Gateway {
     this.recordFailure(error);
     this.submissions.rejectQueued(error);
     this.reads.rejectQueued(error);
+    this.singleReads.rejectQueued(error);
   }
 
   /** Closes the connections of the next requests, because a TCP load balancer keeps each on the same backend. */
@@ -225,7 +249,7 @@ export class Gateway {
       this.silenceTimeoutMs,
       stream.signal,
       openStream,
-      transfer.checkProgress,
+      () => transfer.checkProgress() && !this.transfers.hasAlternative(this),
     )) {
       stream.recordMessage(response.progress?.height ?? 0n);
       for (const { index, update } of response.updates) {
@@ -240,9 +264,10 @@ export class Gateway {
     }
   }
 
-  /** Makes one request for each height among entries. If one query may have failed it, each half gets its own. */
+  /** Makes one request for each result of makeBatchKey among entries. */
   private async sendReads(entries: BatchEntry<ReadInput, UnverifiedAnswer>[]): Promise<void> {
-    const readAtHeight = async (height: bigint | undefined, group: typeof entries): Promise<void> => {
+    const readAtHeight = async (group: typeof entries): Promise<void> => {
+      const height = group[0]?.input.height;
       const queries = group.map((entry) => entry.input.query.message);
       // After a failure, reads bypass the cache, which may hold the answer that has failed.
       const usesGet =
@@ -258,7 +283,7 @@ export class Gateway {
       try {
         const response = await runWithDeadline(timeoutMs, undefined, (deadline) => {
           deadline.checkProgress = () => {
-            const hasProgress = transfer.checkProgress();
+            const hasProgress = transfer.checkProgress() && !this.transfers.hasAlternative(this);
             if (hasProgress) this.readProgressTimeMs = performance.now();
             return hasProgress;
           };
@@ -270,9 +295,15 @@ export class Gateway {
           entry.resolve({ height: height ?? response.height, proofs: [...proofs, ...referenceProofs] });
         }
       } catch (error) {
-        if (group.length > 1 && mayConcernOneQuery(error)) {
-          const middle = Math.floor(group.length / 2);
-          await Promise.all([group.slice(0, middle), group.slice(middle)].map((half) => readAtHeight(height, half)));
+        if (mayConcernOneQuery(error)) {
+          const batchError = new BatchRejectionError(
+            `rejected a batch of ${group.length} reads: ${describeError(error)}`,
+          );
+          for (const { input, reject } of group) {
+            const isConfirmed = group.length === 1 || input.rejections?.get(this) === "single";
+            (input.rejections ??= new Map()).set(this, isConfirmed ? "single" : "batch");
+            reject(isConfirmed ? error : batchError);
+          }
           return;
         }
         const isDenial = error instanceof ConnectError && [Code.NotFound, Code.OutOfRange].includes(error.code);
@@ -283,8 +314,11 @@ export class Gateway {
         for (const entry of group) entry.reject(failure);
       }
     };
-    const listEntries = (height: bigint | undefined) => entries.filter((entry) => entry.input.height === height);
-    const heights = new Set(entries.map((entry) => entry.input.height));
-    await Promise.all([...heights].map((height) => readAtHeight(height, listEntries(height))));
+    const groups = new Map<string, typeof entries>();
+    for (const entry of entries) {
+      const key = makeBatchKey(entry.input);
+      if (!groups.get(key)?.push(entry)) groups.set(key, [entry]);
+    }
+    await Promise.all([...groups.values()].map(readAtHeight));
   }
 }

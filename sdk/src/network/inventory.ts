@@ -8,7 +8,7 @@ import {
   decodeCounterStatus,
   makeAccountCountersKey,
 } from "../protocol/counters.js";
-import { CountMismatchError, FORGERY_BACKOFF_MS, type Gateway } from "./gateway.js";
+import { CountMismatchError, FAILURE_BACKOFF_MS, FORGERY_BACKOFF_MS, type Gateway } from "./gateway.js";
 import { parsePosition } from "./pages.js";
 import type { Session } from "./session.js";
 
@@ -105,7 +105,7 @@ const MAX_INVENTORY_SOURCES = 4096;
 
 /**
  * Holds the gateway of the first page of each inventory. Only the last page reveals an omission, and not its author. So
- * if a later page fails everywhere, the next attempt at the list must begin with another gateway.
+ * that gateway is asked first for the later pages. If one fails everywhere, the next attempt begins with another gateway.
  */
 export class InventorySources {
   private readonly sources = new Map<string, Gateway>();
@@ -116,7 +116,13 @@ export class InventorySources {
     if (this.sources.size > MAX_INVENTORY_SOURCES) this.sources.delete(oldest);
   }
 
-  avoidSource(account: bigint, { height, rowCount }: InventoryCursor): void {
-    if (rowCount) this.sources.get(`${account}.${String(height)}`)?.avoidFor(FORGERY_BACKOFF_MS);
+  /** Returns undefined for a first page and for an unknown list. */
+  getSource(account: bigint, { height, rowCount }: InventoryCursor): Gateway | undefined {
+    return rowCount ? this.sources.get(`${account}.${String(height)}`) : undefined;
+  }
+
+  /** Without hasCountMismatch the source is no suspected forger, since honest gateways also refuse an old height. */
+  avoidSource(account: bigint, cursor: InventoryCursor, hasCountMismatch: boolean): void {
+    this.getSource(account, cursor)?.avoidFor(hasCountMismatch ? FORGERY_BACKOFF_MS : FAILURE_BACKOFF_MS);
   }
 }

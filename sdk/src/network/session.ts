@@ -94,7 +94,7 @@ export class Session {
       trustLocalClock: options.trustLocalClock ?? false,
     };
     this.freshness = new Freshness(limits, () => this.challengeGateways());
-    const transfers = new TransferMonitor();
+    const transfers = new TransferMonitor(() => this.gateways);
     this.prober = new Prober(this.verifier, () => this.gateways, this.silenceTimeoutMs, this.hedging.delayMs);
     if (options.gateways.length === 0) throw new RangeError("gateways is empty, expected at least one URL");
     this.gateways = options.gateways.map((text, index) => {
@@ -145,17 +145,21 @@ export class Session {
    * deadline, and throws NotFoundError after a round in which they all denied the data or rejected the request, or after
    * three rounds in which some did so. A stale gateway's denial does not count. Forged answers and missing history take
    * three rounds, because another gateway behind the same URL may answer, and give UnavailableError if no gateway denies
-   * the data. If rejectionLog is given, only that throws these errors.
+   * the data. If rejectionLog is given, only that throws these errors. first begins each round unless it is avoided.
    */
   requestWithFailover<T extends object>(
     deadline: Deadline,
     request: GatewayRequest<T>,
     rejectionLog?: RejectionLog,
+    first?: Gateway,
   ): Promise<T> {
     const minHeight = this.verifier.sealedHeight;
     const checkAbsence = (error: unknown) => this.freshness.checkAbsence(error, minHeight);
-    return new Failover(this, deadline, (gateway, signal, attempt) =>
-      request(gateway, signal, attempt).catch(checkAbsence),
+    return new Failover(
+      this,
+      deadline,
+      (gateway, signal, attempt) => request(gateway, signal, attempt).catch(checkAbsence),
+      first,
     ).findResult(rejectionLog);
   }
 
@@ -191,10 +195,11 @@ export class Session {
   /** Reads query at height, or at a recent height no lower than any verified before the call. */
   async readValue<T>(deadline: Deadline, query: Query<T>, height?: bigint): Promise<Answer<T>> {
     const minHeight = this.verifier.sealedHeight;
+    const input = { query, height, minHeight };
     const verified = await this.requestWithFailover(deadline, async (gateway, signal, attempt) => {
       // The request has its own timeout, so the read may wait in the queue while earlier ones arrive.
       attempt.checkProgress = () => gateway.isDeliveringReads();
-      const response = await gateway.reads.addEntry({ query, height, minHeight }, signal);
+      const response = await gateway.requestRead(input, signal);
       await yieldIfBusy();
       const answer = this.verifier.verifyAnswer(deferDecoding(query), response.height, response.proofs);
       if (height === undefined) await this.freshness.checkLatest(answer, minHeight);

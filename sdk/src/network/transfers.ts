@@ -15,6 +15,13 @@ export interface Transfer {
 export class TransferMonitor {
   private openCount = 0;
 
+  constructor(private readonly listGateways: () => readonly { hasFailedRecently(): boolean }[] = () => []) {}
+
+  /** Reports whether a gateway other than slow may be faster. Only without one may a transfer outlast its timeout. */
+  hasAlternative(slow: object): boolean {
+    return this.listGateways().some((gateway) => gateway !== slow && !gateway.hasFailedRecently());
+  }
+
   /** Starts the transfer for entries, whose checkProgress is called after each timeoutMs without a message. */
   openTransfer(entries: readonly { signal: AbortSignal }[], timeoutMs: number): Transfer {
     this.openCount++;

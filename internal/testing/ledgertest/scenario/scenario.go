@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +50,8 @@ type Scenario struct {
 	IsFrozenLedger bool `json:"is_frozen_ledger"`
 	// HasBusyHeight adds a block in which account 5 uses the idempotency key "order-1" before many other transactions.
 	HasBusyHeight bool `json:"has_busy_height"`
-	// Balancer, if set, puts the gateways behind one URL that rotates by "request" or by "connection".
+	// Balancer, if set, puts the gateways behind one URL that rotates by "request" or by "connection". With "stream",
+	// only event streams rotate, and the first gateway gets all other requests.
 	Balancer string `json:"balancer"`
 	// ClockErrorMs is how far the client's clock is ahead of the ledger's.
 	ClockErrorMs     int64 `json:"clock_error_ms"`
@@ -186,7 +188,7 @@ func (s *Scenario) startServers(ctx context.Context, ledger *ledgertest.Ledger) 
 		}
 	}
 	if s.Balancer != "" {
-		startServer(newBalancer(handlers, s.Balancer == "connection"))
+		startServer(newBalancer(handlers, s.Balancer))
 		return urls, nil
 	}
 	for _, handler := range handlers {
@@ -218,19 +220,21 @@ func makeBehaviors() map[string]ledgertest.Faults {
 	}
 }
 
-// newBalancer returns an unstarted server that gives each request or connection to the next of handlers.
-func newBalancer(handlers []http.Handler, isPerConnection bool) *httptest.Server {
+// newBalancer returns an unstarted server that gives each request, connection or stream to the next of handlers. See Scenario.Balancer.
+func newBalancer(handlers []http.Handler, rotation string) *httptest.Server {
 	type handlerKey struct{}
 	var turnCount atomic.Uint64
 	takeHandler := func() http.Handler { return handlers[(turnCount.Add(1)-1)%uint64(len(handlers))] }
 	server := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler, isAssigned := request.Context().Value(handlerKey{}).(http.Handler)
-		if !isAssigned {
+		if rotation == "stream" && path.Base(request.URL.Path) != "StreamEvents" {
+			handler = handlers[0]
+		} else if !isAssigned {
 			handler = takeHandler()
 		}
 		handler.ServeHTTP(writer, request)
 	}))
-	if isPerConnection {
+	if rotation == "connection" {
 		server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
 			return context.WithValue(ctx, handlerKey{}, takeHandler())
 		}

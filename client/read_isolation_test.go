@@ -1,0 +1,90 @@
+package client_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"google.golang.org/protobuf/proto"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/testing/ledgertest"
+)
+
+// startRejectingGateway answers a Read with failed_precondition if shouldReject holds for its queries.
+func startRejectingGateway(t *testing.T, ledger *ledgertest.Ledger, shouldReject func([]*remintv1.Query) bool) string {
+	honest := ledger.NewHandler(ledgertest.Faults{})
+	server := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var message remintv1.ReadRequest
+		body, _ := io.ReadAll(request.Body)
+		if path.Base(request.URL.Path) == "Read" && proto.Unmarshal(body, &message) == nil && shouldReject(message.Queries) {
+			writer.Header().Set("Content-Type", "application/json")
+			writer.WriteHeader(http.StatusBadRequest)
+			_, _ = io.WriteString(writer, `{"code":"failed_precondition"}`)
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		honest.ServeHTTP(writer, request)
+	}))
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// readPastAccounts reads accountCount accounts concurrently, and returns the error of each.
+func readPastAccounts(t *testing.T, ledger *ledgertest.Ledger, accountCount int, gateways ...string) []error {
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ledger.Seal()
+	var group sync.WaitGroup
+	ctx, failures := makeContext(t), make([]error, accountCount)
+	for account := range failures {
+		group.Add(1)
+		c.ReadAsync(ctx, client.QueryAccount(uint64(account)).AtHeight(1), func(_ client.Answer, err error) {
+			failures[account] = err
+			group.Done()
+		})
+	}
+	group.Wait()
+	return failures
+}
+
+func TestRejectedBatchMovesToTheNextGateway(t *testing.T) {
+	t.Parallel()
+	const readCount = 64
+	var queryCount atomic.Int64
+	ledger := ledgertest.New()
+	rejecting := startRejectingGateway(t, ledger, func(queries []*remintv1.Query) bool { return queryCount.Add(int64(len(queries))) > 0 })
+	assert.Equal(t, make([]error, readCount), readPastAccounts(t, ledger, readCount, rejecting, startGateway(t, ledger, ledgertest.Faults{})))
+	assert.LessOrEqual(t, queryCount.Load(), int64(readCount))
+}
+
+func TestReadsOfARejectedBatchGetTheirOwnResults(t *testing.T) {
+	t.Parallel()
+	const readCount = 256
+	var queryCount atomic.Int64
+	ledger := ledgertest.New()
+	gateway := startRejectingGateway(t, ledger, func(queries []*remintv1.Query) bool {
+		queryCount.Add(int64(len(queries)))
+		return slices.ContainsFunc(queries, func(query *remintv1.Query) bool { return query.GetAccount()%2 == 1 })
+	})
+	for account, err := range readPastAccounts(t, ledger, readCount, gateway) {
+		if account%2 == 1 {
+			assert.ErrorIs(t, err, client.ErrUnavailable)
+		} else {
+			assert.NoError(t, err)
+		}
+	}
+	assert.LessOrEqual(t, queryCount.Load(), int64(3*readCount), "expected each read once in each of 3 rounds")
+}
