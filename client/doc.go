@@ -70,8 +70,8 @@
 // operation are proven, but not that it matches a filter, so its page lacks IsComplete.
 //
 // A list of an account's items fails if the account has lost items in over 1,024 chunks, or gained over 10,000, since its
-// first page. [Client.ListFilteredItems] selects a drop, or a past height within those limits. Such a list lacks the items
-// that were lost before rules version 6.
+// first page. [Client.ListFilteredItems] selects a drop, or a past height within those limits. Before rules version 6, each
+// chunk with the account's transactions counts as a loss.
 //
 // An event stream resumes after its last event, and StreamOptions.OnFailure reports its failures meanwhile. If the gateways
 // have pruned that height, it resumes from the lowest cursor up to which one of them has reported no further event.
