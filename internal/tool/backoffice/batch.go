@@ -27,6 +27,8 @@ type batch struct {
 	eventRows      rows
 	payments       []operation
 	drops          dropValues
+	// unprovenHeights are those of the blocks with isUnproven.
+	unprovenHeights heights.Set
 }
 
 func newBatch() *batch { return &batch{update: stateUpdate{changes: changeSet{}}, drops: dropValues{}} }
@@ -37,6 +39,9 @@ func (b *batch) addBlock(block *decodedBlock, start *progress) {
 	b.epochEndHeight = max(b.epochEndHeight, block.Block.Header.ChainState.EndHeight)
 	if block.Block.Header.Height > start.BaseHeight {
 		b.update.changes.addBlock(block.SealedBlock, start)
+	}
+	if height := block.Block.Header.Height; block.isUnproven {
+		b.unprovenHeights = b.unprovenHeights.AddRange(heights.Range{First: height, Last: height})
 	}
 	maps.Copy(b.drops, block.drops)
 	b.operationCount += block.operationCount

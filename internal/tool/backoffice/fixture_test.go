@@ -44,6 +44,8 @@ type network struct {
 	firstHeight atomic.Uint64
 	// isCatchingUp makes the gateway report that it is not ready.
 	isCatchingUp atomic.Bool
+	// lacksTransactions makes GetTransaction fail as if a later block were lost.
+	lacksTransactions atomic.Bool
 	// transition, if set, is the encoded Transition into epoch 1.
 	transition atomic.Pointer[[]byte]
 	// checkBlock, if set, returns the gateway's error for a height.
@@ -122,6 +124,13 @@ func newNetwork(t testing.TB, configure func(*protocol.Genesis)) *network {
 	mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
 		if n.firstHeight.Load() > 0 || n.checkBlock.Load() != nil {
 			pruning.ServeHTTP(writer, request)
+		} else {
+			handler.ServeHTTP(writer, request)
+		}
+	})
+	mux.HandleFunc(remintv1connect.StorefrontServiceGetTransactionProcedure, func(writer http.ResponseWriter, request *http.Request) {
+		if n.lacksTransactions.Load() {
+			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeFailedPrecondition, nil))
 		} else {
 			handler.ServeHTTP(writer, request)
 		}

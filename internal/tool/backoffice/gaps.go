@@ -43,7 +43,7 @@ func updateGaps(ctx context.Context, connection *session, operator string, span 
 // gap. If the state tables needed that height too, it first discards them for a new snapshot.
 func (w *writer) skipMissingHeights(ctx context.Context, cause error) error {
 	next := w.progress
-	if (next.HasBeenReady || next.IsReady) && !w.SkipsPrunedHeights {
+	if !w.acceptsGaps() {
 		return fmt.Errorf("add a gateway that has height %d, or accept a gap in the history with --skip-pruned: %w", next.Height+1, cause)
 	}
 	servedHeight, err := w.source.findServedHeight(ctx, cause, next.Height+1, max(next.BaseHeight, next.Height+1)+1)
@@ -59,16 +59,44 @@ func (w *writer) skipMissingHeights(ctx context.Context, cause error) error {
 	next.Height, next.ResultID = gap.Last, nil
 	w.Logger.Warn("the history has a gap, because the gateways lack these heights", "from_height", gap.First, "to_height", gap.Last)
 	return w.commit(ctx, next, func() error {
-		return errors.Join(updateGaps(ctx, w.connection, "+", gap), deleteHistoryAboveProgress(ctx, w.connection))
+		return errors.Join(insertResultIDs(ctx, w.connection, w.progress.Height, w.progress.ResultID),
+			updateGaps(ctx, w.connection, "+", gap), deleteHistoryAboveProgress(ctx, w.connection))
 	})
 }
 
-// findNextHeight returns the least NextHeightHeader of the rejections in err, or 0 if one of them has none.
+// acceptsGaps reports whether the history may get a new gap.
+func (w *writer) acceptsGaps() bool {
+	return w.SkipsPrunedHeights || !w.progress.HasBeenReady && !w.progress.IsReady
+}
+
+// storeGapResults stores the result at the end of the gap that precedes next, if there is one, and records each height of
+// next without proven amounts as a gap.
+func (w *writer) storeGapResults(ctx context.Context, next *batch) error {
+	first := &next.results[0]
+	if w.progress.ResultID == nil {
+		if err := insertResultIDs(ctx, w.connection, first.Height-1, first.Parent[:]); err != nil {
+			return err
+		}
+	}
+	for _, gap := range next.unprovenHeights {
+		w.Logger.Warn("the history has a gap, because no gateway proves the amounts at these heights", "from_height", gap.First, "to_height", gap.Last)
+		resultID := next.results[gap.Last-first.Height].ComputeID()
+		if err := errors.Join(insertResultIDs(ctx, w.connection, gap.Last, resultID[:]), updateGaps(ctx, w.connection, "+", gap)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findNextHeight returns the least NextHeightHeader of the rejections in err, 0 if one of them has none, and
+// math.MaxUint64 if no gateway has given up the height.
 func findNextHeight(err error) uint64 {
 	nextHeight := uint64(math.MaxUint64)
 	switch err := err.(type) { //nolint:errorlint // It visits each error of the tree, and not only the first.
 	case *connect.Error:
-		nextHeight, _ = strconv.ParseUint(err.Meta().Get(remintv1.NextHeightHeader), 10, 63)
+		if err.Code() == connect.CodeFailedPrecondition {
+			nextHeight, _ = strconv.ParseUint(err.Meta().Get(remintv1.NextHeightHeader), 10, 63)
+		}
 	case interface{ Unwrap() error }:
 		nextHeight = findNextHeight(err.Unwrap())
 	case interface{ Unwrap() []error }:

@@ -107,11 +107,14 @@ func TestGapsHaveExactlyTheMissingHeights(t *testing.T) {
 	require.Contains(t, output, `stored_events: missing row {"height":11,`)
 	require.Contains(t, output, "gaps: the gateways have the heights 20-29")
 
+	// No block chains the heights 20 to 29 to a result of the index.
+	load.setMissing(heights.Range{First: 1, Last: 9}, heights.Range{First: 13, Last: 19}, heights.Range{First: 30, Last: 40})
 	load.startIndex(load.newIndex(server))
-	server.WaitUntil("string_agg(from_height || '-' || to_height, ' ' ORDER BY from_height) = '1-9 13-19 30-50' FROM gaps")
+	server.WaitUntil("string_agg(from_height || '-' || to_height, ' ' ORDER BY from_height) = '1-9 13-40' FROM gaps")
+	load.setMissing(heights.Range{First: 1, Last: 9}, heights.Range{First: 13, Last: 19})
+	server.WaitUntil("string_agg(from_height || '-' || to_height, ' ' ORDER BY from_height) = '1-9 13-19' FROM gaps")
 	load.setMissing()
-	// The statement is that of docs/back-office.md.
-	server.Query("UPDATE remint.progress SET unchecked_heights = int8multirange(int8range(1, height + 1))")
+	server.Query(markUnchecked)
 	server.WaitUntil("isempty(unchecked_heights) AND NOT EXISTS (SELECT FROM gaps) FROM progress")
 	load.requireExplainedBalances(server)
 	load.requireReconciled(server)

@@ -28,6 +28,8 @@ type decodedBlock struct {
 	// payments holds the successful operations with amounts or with the contents of a pack.
 	payments []operation
 	drops    dropValues
+	// isUnproven is set if the gateways have given up the proof of amounts that the block lacks. It then has no rows.
+	isUnproven bool
 }
 
 // decodeEvents sets the remaining fields of b from its block and its fee. ledger proves the amounts that the block lacks.

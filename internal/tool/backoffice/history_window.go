@@ -15,7 +15,8 @@ import (
 // heights, which has no state.
 const maxWindowRows = 20_000
 
-// streamWindows passes the heights of span to visit in ascending windows, but for those that the gateways have given up.
+// streamWindows passes the heights of span to visit in ascending windows, but for those whose blocks or amounts the gateways
+// have given up.
 func (s *source) streamWindows(ctx context.Context, span heights.Range, visit func(*batch) error) error {
 	withoutState := &progress{BaseHeight: math.MaxUint64}
 	for !span.IsEmpty() {
@@ -28,7 +29,9 @@ func (s *source) streamWindows(ctx context.Context, span heights.Range, visit fu
 			return visitErr
 		}
 		err := s.streamBlocks(ctx, span.First, span.Last, func(block *decodedBlock) error {
-			span.First++
+			if span.First++; block.isUnproven {
+				return flushWindow()
+			}
 			if window.addBlock(block, withoutState); window.countRows() < maxWindowRows {
 				return nil
 			}

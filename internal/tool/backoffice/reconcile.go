@@ -48,6 +48,7 @@ func (x *Index) Reconcile(ctx context.Context, historyHeightCount uint64, output
 	database := x.Database.withSettings(map[string]string{"idle_session_timeout": "0", "idle_in_transaction_session_timeout": "0"})
 	return database.withConnection(ctx, func(connection *session) error {
 		r := &reconciliation{connection: connection, source: x.newSource(), output: output, printedCounts: map[string]int{}}
+		r.source.ignoresOutages = true
 		gaps, err := r.compareState(ctx)
 		if err != nil {
 			return err

@@ -1,12 +1,10 @@
 package backoffice
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/heights"
@@ -16,7 +14,8 @@ import (
 // minRepairDelay and maxRepairDelay bound the time between two passes of a repairer.
 const minRepairDelay, maxRepairDelay = 500 * time.Millisecond, 15 * time.Second
 
-// repairer fills the gaps and corrects progress.unchecked_heights whenever a gateway has those blocks. It runs beside the writer.
+// repairer fills the gaps and corrects progress.unchecked_heights whenever the gateways have those blocks, and the
+// blocks that chain them to a result of the index. It runs beside the writer.
 type repairer struct {
 	*Index
 	database Database
@@ -49,19 +48,25 @@ func (r *repairer) repairHistory(ctx context.Context, connection *session) error
 	if err != nil || stored.ResultID == nil {
 		return err
 	}
-	// A clone has the same genesis, and its blocks must not replace this history.
-	checkLedger := sync.OnceValue(func() error {
-		resultID, err := r.source.readResult(ctx, stored.Height)
-		if err == nil && !bytes.Equal(resultID[:], stored.ResultID) {
-			return newOtherLedgerError(stored.Height)
-		}
-		return err
-	})
-	var failures []error
+	var pending heights.Set
 	for _, span := range slices.Concat(gaps, unchecked) {
-		span = heights.Range{First: max(span.First, 1), Last: min(span.Last, stored.Height)}
+		pending = pending.AddRange(span)
+	}
+	pending = pending.IntersectSet(heights.MakeSet(1, stored.Height))
+	chained, err := readHeights(withBulkTimeout(ctx), connection, chainedHeights)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, span := range slices.Backward(pending.RemoveRanges(chained...)) {
+		failures = append(failures, r.source.extendChain(ctx, connection, span))
+	}
+	if chained, err = readHeights(withBulkTimeout(ctx), connection, chainedHeights); err != nil {
+		return errors.Join(append(failures, err)...)
+	}
+	for _, span := range pending.IntersectSet(chained) {
 		failures = append(failures, r.source.streamWindows(ctx, span, func(window *batch) error {
-			if err := checkLedger(); err != nil {
+			if err := checkChainedWindow(ctx, connection, window); err != nil {
 				return err
 			}
 			return r.source.withExpectedHistory(ctx, connection, window, func() error { return r.storeWindow(ctx, connection, window.getHeights()) })
@@ -89,6 +94,10 @@ func (r *repairer) storeWindow(ctx context.Context, connection *session, span he
 			return err
 		}
 		insertedCount += inserted.RowsAffected()
+	}
+	// The last result stays, so that a later repair needs no block above it.
+	if _, err := connection.Exec(ctx, "DELETE FROM chained_results WHERE height >= $1 AND height < $2", span.First, span.Last); err != nil {
+		return err
 	}
 	// The writer waits for this row, so it is locked last.
 	updated, err := connection.Exec(ctx, "UPDATE progress SET unchecked_heights = unchecked_heights - "+argumentHeights+" WHERE height >= $2", span.First, span.Last)

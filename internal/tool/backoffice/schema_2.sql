@@ -4,6 +4,9 @@
 ALTER TABLE progress ADD unchecked_heights int8multirange NOT NULL DEFAULT '{}';
 UPDATE progress SET schema_version = 2, unchecked_heights = int8multirange(int8range(1, height + 1));
 
+-- The IDs of results from which that of progress descends. The indexer repairs a height only with the block of such a result.
+CREATE TABLE remint.chained_results (height bigint PRIMARY KEY, result_id bytea NOT NULL);
+
 -- An endpoint began after start_height. Its cursor passed late_heights before they had their events, of which it has
 -- acknowledged those of late_height up to late_position.
 ALTER TABLE webhooks
@@ -12,4 +15,5 @@ ALTER TABLE webhooks
     ADD late_height bigint NOT NULL DEFAULT 0,
     ADD late_position integer NOT NULL DEFAULT 0;
 -- Version 1 did not record where an endpoint began. A gap from the genesis on precedes every endpoint.
-UPDATE webhooks SET start_height = coalesce((SELECT to_height FROM gaps WHERE from_height = 1), 0);
+UPDATE webhooks SET start_height = coalesce((SELECT upper(span) - 1
+    FROM unnest((SELECT range_agg(int8range(from_height, to_height, '[]')) FROM gaps)) span WHERE lower(span) = 1), 0);

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,11 @@ type source struct {
 	// confirmationTimeout is 0 for a caller that asks again later. skipped holds the heights that findServedHeight last passed over.
 	confirmationTimeout time.Duration
 	skipped             heights.Range
+	// ignoresOutages is set by a caller that gives no height up. A block then counts as missing if one gateway has given it up
+	// and the others have failed.
+	ignoresOutages bool
+	// requiresAmounts makes streamBlocks fail at a block whose amounts the gateways can no longer prove.
+	requiresAmounts bool
 	// drops is nil until completeDrops needs it.
 	drops *cache.Generational[state.Key, func() ([]byte, error)]
 }
@@ -97,6 +103,11 @@ func (s *source) listEpochFees(ctx context.Context, lastHeight uint64) (epochs [
 // errMissingBlock is ErrMissingHistory for a block, and not for anything else that a height needs.
 var errMissingBlock = errors.New("the gateways have given up a block")
 
+// isMissingHistory reports whether err, a failure of the client, shows that the gateways have given up a height.
+func (s *source) isMissingHistory(err error) bool {
+	return errors.Is(err, client.ErrMissingHistory) || s.ignoresOutages && errors.Is(err, client.ErrUnavailable) && findNextHeight(err) < math.MaxUint64
+}
+
 // receiveBlocks is StreamBlocks, but marks the absence of a block with errMissingBlock.
 func (s *source) receiveBlocks(ctx context.Context, fromHeight, toHeight uint64, visit func(*client.SealedBlock) error) error {
 	var visitErr error
@@ -104,7 +115,7 @@ func (s *source) receiveBlocks(ctx context.Context, fromHeight, toHeight uint64,
 		visitErr = visit(block)
 		return visitErr
 	})
-	if visitErr == nil && errors.Is(err, client.ErrMissingHistory) {
+	if visitErr == nil && s.isMissingHistory(err) {
 		return fmt.Errorf("%w: %w", errMissingBlock, err)
 	}
 	return err
@@ -121,7 +132,16 @@ func (s *source) streamBlocks(ctx context.Context, fromHeight, toHeight uint64, 
 			return err
 		})
 	}
-	return parallel.MapOrdered(ctx, receive, func(block *decodedBlock) (*decodedBlock, error) { return block, block.decodeEvents(ctx, s.ledger) }, visit)
+	decode := func(block *decodedBlock) (*decodedBlock, error) {
+		err := block.decodeEvents(ctx, s.ledger)
+		if !s.isMissingHistory(err) {
+			return block, err
+		} else if s.requiresAmounts {
+			return nil, fmt.Errorf("add a gateway that has the later heights, or accept a gap in the history with --skip-pruned: %w", err)
+		}
+		return &decodedBlock{SealedBlock: block.SealedBlock, isUnproven: true}, nil
+	}
+	return parallel.MapOrdered(ctx, receive, decode, visit)
 }
 
 // readResult returns the ID of the result at height.

@@ -96,6 +96,8 @@ func readDelivery(ctx context.Context, connection *session, name string) (*deliv
 
 // updateRow applies assignments, whose values begin at $5. It changes nothing if a restore or an operator has moved the cursor.
 func (d *delivery) updateRow(ctx context.Context, assignments string, values ...any) (isUpdated bool, _ error) {
+	// A replay lets the endpoint begin at its cursor.
+	assignments += ", start_height = least(start_height, height - (position < 2147483647)::integer)"
 	result, err := d.connection.Exec(ctx, "UPDATE webhooks SET "+assignments+" WHERE (name, height, position) = ($1, $2, $3) AND $4 IN ('', xmin::text)",
 		append([]any{d.name, d.acknowledged.height, d.acknowledged.position, d.rowVersion}, values...)...)
 	return result.RowsAffected() > 0, err

@@ -46,7 +46,7 @@ func (w *writer) runSession(ctx context.Context, connection *session) error {
 	group.Go(func() error {
 		// Its session holds no lock while it waits for blocks.
 		database := connection.database.withSettings(map[string]string{"idle_session_timeout": "0"})
-		return (&repairer{Index: w.Index, database: database, source: source{ledger: w.Ledger}}).run(ctx)
+		return (&repairer{Index: w.Index, database: database, source: source{ledger: w.Ledger, ignoresOutages: true}}).run(ctx)
 	})
 	group.Go(func() (err error) {
 		for err == nil {
@@ -167,6 +167,7 @@ func (w *writer) followHeights(ctx context.Context) error {
 		}
 		return errors.Join(w.checkProgress(ctx), w.renewStagingTables(ctx), sleep(ctx, pollInterval))
 	}
+	w.source.requiresAmounts = !w.acceptsGaps()
 	return w.source.streamBatches(ctx, w.progress, status.SealedHeight, &w.batchLimit, func(next *batch) error {
 		w.progressLog.Do(func() { w.Logger.Info("indexing", "height", w.progress.Height, "sealed_height", status.SealedHeight) })
 		return w.commitBatch(ctx, next)
@@ -205,6 +206,9 @@ func (w *writer) commitBatch(ctx context.Context, next *batch) error {
 	defer func() { w.batchLimit.recordAttempt(next, time.Since(startTime), w.Database.statementTimeout) }()
 	return w.commit(ctx, updated, func() error {
 		if err := w.checkSnapshotResults(ctx, next.results); err != nil {
+			return err
+		}
+		if err := w.storeGapResults(ctx, next); err != nil {
 			return err
 		}
 		var group errgroup.Group
