@@ -69,8 +69,8 @@ func newWalletSignDraftCommand() *cobra.Command {
 	var signer wallet.Signer
 	addSignerFlags(command, &signer, "", "signs")
 	isConfirmed := command.Flags().Bool("yes", false, "sign without asking")
-	setDraftAction(command, func(_ context.Context, session *wallet.Session, draft *wallet.Draft) error {
-		return wallet.SignDraft(session, draft, &signer, *isConfirmed)
+	setDraftAction(command, func(ctx context.Context, session *wallet.Session, draft *wallet.Draft) error {
+		return wallet.SignDraft(ctx, session, draft, &signer, *isConfirmed)
 	})
 	return command
 }

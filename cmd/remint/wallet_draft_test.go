@@ -1,9 +1,14 @@
 package main
 
 import (
+	"fmt"
+	"io"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/testing/ledgertest"
@@ -121,4 +126,45 @@ func TestRepeatedDraftCommandWithAKeyPaysOnce(t *testing.T) {
 	f.runWallet("submit-draft d.json", false, "ok")
 	f.requireBalance(2, 1_000_010)
 	f.requireBalance(4, 1_000_007)
+}
+
+func TestConcurrentCommandsKeepEachOperationAndSignatureOfADraft(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	for _, format := range []string{"transfer --dev-account %d --to 9 --amount 5 --draft d.json", "sign-draft d.json --dev-account %d --yes"} {
+		var group sync.WaitGroup
+		for account := 1; account <= 4; account++ {
+			group.Go(func() {
+				_, err := f.executeWallet(t.Context(), fmt.Sprintf(format, account))
+				assert.NoError(t, err)
+			})
+		}
+		group.Wait()
+	}
+	f.runWallet("submit-draft d.json", false, "ok: atomic")
+	f.requireBalance(9, 1_000_020)
+}
+
+// callbackReader is an empty input that calls itself on each read.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestSigningKeepsWhatChangesDuringItsConfirmation(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	signDuring := func(line string) error {
+		command := newRootCommand()
+		command.SetArgs(strings.Fields("wallet sign-draft d.json --dev-account 3 --genesis genesis.json"))
+		command.SetIn(io.MultiReader(callbackReader(func() { f.runWallet(line, false, "") }), strings.NewReader("yes\n")))
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		return command.ExecuteContext(t.Context())
+	}
+	f.runWallet("transfer --dev-account 3 --to 9 --amount 5 --draft d.json", false, "")
+	require.ErrorContains(t, signDuring("transfer --dev-account 4 --to 9 --amount 7 --draft d.json"), "nothing was signed")
+	require.NoError(t, signDuring("sign-draft d.json --dev-account 4 --yes"))
+	f.runWallet("submit-draft d.json", false, "ok: atomic")
+	f.requireBalance(9, 1_000_012)
 }

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,7 +18,7 @@ func ShowDraft(session *Session, draft *Draft) error {
 }
 
 // SignDraft prints draft, and saves the signature of signer if isConfirmed is set or the user confirms it.
-func SignDraft(session *Session, draft *Draft, signer *Signer, isConfirmed bool) error {
+func SignDraft(ctx context.Context, session *Session, draft *Draft, signer *Signer, isConfirmed bool) error {
 	key, _, err := signer.loadKey(session)
 	if err != nil {
 		return err
@@ -34,7 +35,28 @@ func SignDraft(session *Session, draft *Draft, signer *Signer, isConfirmed bool)
 	if !isConfirmed && !askConfirmation(session, "Sign all of this?") {
 		return errors.New("nothing was signed: answer yes, or add --yes")
 	}
-	return draft.writeFile()
+	return saveSignature(ctx, session, draft, key)
+}
+
+// saveSignature adds the signature of key to the file of shown, which other commands may have changed since it was read.
+// It keeps their signatures, and signs only what the user has seen.
+func saveSignature(ctx context.Context, session *Session, shown *Draft, key client.Signer) error {
+	lock, err := lockDraftFile(ctx, shown.path)
+	if err != nil {
+		return err
+	}
+	defer releaseLock(lock)
+	current, err := ReadDraftFile(session.Ledger, shown.path)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(current.decodeEnvelope().MakeSenderStatement(), shown.decodeEnvelope().MakeSenderStatement()) {
+		return fmt.Errorf("nothing was signed: another command has changed draft %s since it was printed: sign it again", shown.path)
+	}
+	if err := current.Sign(key); err != nil {
+		return err
+	}
+	return current.writeFile()
 }
 
 func askConfirmation(session *Session, question string) bool {

@@ -118,6 +118,11 @@ func (d *DraftTarget) appendOperation(
 	ctx context.Context, session *Session, party client.Party, operation client.Operation,
 	options client.SignOptions,
 ) error {
+	lock, err := lockDraftFile(ctx, d.Path)
+	if err != nil {
+		return err
+	}
+	defer releaseLock(lock)
 	var parties []client.Party
 	var steps []client.Step
 	hasOwnNonce := options.Nonce != nil

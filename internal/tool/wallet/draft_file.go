@@ -1,8 +1,11 @@
 package wallet
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/remint/remint/client"
@@ -39,6 +42,15 @@ func ReadDraftFile(ledger *client.Client, path string) (*Draft, error) {
 		return nil, fmt.Errorf("draft file %s: %w", path, err)
 	}
 	return &Draft{draft, path}, nil
+}
+
+// lockDraftFile waits until no other command changes the draft at path. The caller reads it afterwards, and calls releaseLock.
+func lockDraftFile(ctx context.Context, path string) (*os.File, error) {
+	lock, err := acquireLock(ctx, path+".lock", false)
+	if errors.Is(err, errLocked) {
+		return nil, fmt.Errorf("another command is changing draft %s, so this one changed nothing: %w", path, ctx.Err())
+	}
+	return lock, err
 }
 
 func (d *Draft) writeFile() error {
