@@ -10,16 +10,20 @@
 space is an error, and so is a row whose width shows that a number may have changed columns, or a quoted cell that may span several players.
 
 A row with a second reading is an error that names its line, and is never dropped: one that begins like a comment, has a word such as `total` in a label, or whose number is the count, sum or
-average of all rows above or below it. However a table is grouped and labelled, the summary nearest to one of its ends has that form. Consecutive accounts and constant steps have such values by chance, and are exempt.
+average of all rows above or below it. However a table is grouped and labelled, the summary nearest to one of its ends has that form. Lists and tables have the same rules, and a row that begins with `#` is a rank only if every row does so.
+Some files have such values by chance, and are exempt: consecutive accounts, constant steps, and the first tenth of a sorted file. A count with rows on both sides is exempt too if the next account
+is lower than the count, or over one in 50 of the counted ones. Without that, most shuffled lists of a network's active accounts would be refused.
 `--player-count` makes a file clear: every row is then a player, and another number of accounts is an error. The messages about unclear rows do not print the number to pass.
 
-**Failed attempt.** The first fix looked only at the rows above, and took `# banned,66` for a player. A second model tester had eight files mint for wrong accounts, such as one with its total below the header.
+**Failed attempts.** The first fix looked only at the rows above, and took `# banned,66` for a player. A second model tester had eight files mint for wrong accounts, such as one with its total below the header.
+The second fix missed a count if any account was lower, looked only at the last row of a list, and took `#2027-01-05,66` for a rank. A third model tester showed those with five files.
 
-**What stays.** `Ergebnis,120` can be a stale total or a player, with the same bytes, so no reader accepts all plain tables and refuses all summaries. A number that has none of the forms above is an account.
+**What stays.** `Ergebnis,120` can be a stale total or a player, with the same bytes, so no reader accepts all plain tables and refuses all summaries. A number that has none of the forms above, or is exempt, is an account.
 Only `--player-count` excludes that, and `TestOutdatedTotalIsNoPlayer` is expected to fail. Requiring it would break the guide's command, and requiring one column would not help, because a list can end with its sum too.
 
 The import of the genesis accounts also took an account above the header for a title. That went unnoticed if it had the highest ID, and is now an error.
 
-**Tests.** `TestAmbiguousPlayerFilesAreRefused`, `TestSummaryIsRefusedUnderAnyLabel`, `TestPlayerCountDecidesAnUnclearRow`, `TestPlayerFilesAsPeopleSaveThem`, `TestRangesOfAccountsAreNotTakenForTotals` and `TestImportNamesLineAndCause`.
+**Tests.** `TestAmbiguousPlayerFilesAreRefused`, `TestSummaryIsRefusedUnderAnyLabel`, `TestExactSummaryIsRefusedInListsAndAmongLowAccounts`, `TestCommentedRowIsRefused`,
+`TestRandomPlayersRarelyNeedAPlayerCount`, `TestPlayerCountDecidesAnUnclearRow`, `TestPlayerFilesAsPeopleSaveThem`, `TestRangesOfAccountsAreNotTakenForTotals` and `TestImportNamesLineAndCause`.
 
 **Cost.** A file with comments needs an edit, and one with a player who looks like a comment or a total needs `--player-count`.

@@ -3,6 +3,7 @@ package wallet
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,7 +76,10 @@ func TestAmbiguousPlayerFilesAreRefused(t *testing.T) {
 
 func TestRangesOfAccountsAreNotTakenForTotals(t *testing.T) {
 	shuffled := rand.New(rand.NewPCG(1, 0)).Perm(10_000)
-	for _, accounts := range [][]int{{0, 1, 2, 3, 4}, {1, 2, 3}, {10, 20, 30}, {1, 2, 3, 4, 5, 6, 7}, {3, 2, 1}, {3, 1, 2}, {0, 1, 2, 3, 9}, {1, 50}, {41, 57, 41, 43}, shuffled} {
+	for _, accounts := range [][]int{
+		{0, 1, 2, 3, 4}, {1, 2, 3}, {10, 20, 30}, {1, 2, 3, 4, 5, 6, 7}, {3, 2, 1}, {3, 1, 2}, {0, 1, 2, 3, 9}, {1, 50}, {41, 57, 41, 43}, shuffled,
+		append([]int{2, 5, 7}, slices.Sorted(slices.Values(shuffled))[20:60]...),
+	} {
 		var text strings.Builder
 		text.WriteString("name,account\n")
 		for _, account := range accounts {
@@ -94,6 +98,53 @@ func TestSummaryIsRefusedUnderAnyLabel(t *testing.T) {
 	} {
 		_, err := parsePlayers(strings.NewReader("name,account\nx,"+strings.ReplaceAll(values, " ", "\nx,")), "", 0)
 		require.ErrorContains(t, err, fmt.Sprintf("line %d looks like a total", lineNumber), values)
+	}
+}
+
+func TestExactSummaryIsRefusedInListsAndAmongLowAccounts(t *testing.T) {
+	const players = "141 57 143 88 19 120 64 171 33 96 152 7"
+	for values, index := range map[string]int{
+		"12 " + players: 0, players + " 12": 12, players + " 12 60": 12, "60 12 " + players: 1, "1 2 5 3": 3,
+		"41 57 43 141 3": 3, "41 57 43 141 60": 3, "41 57 43 3 60": 3, "41 57 43 47": 3, "3 41 57 43": 0, "141 41 57 43": 0,
+		"3 41 57 43 141": 0, "3 41 57 43 3": 0,
+	} {
+		_, err := parsePlayers(strings.NewReader(strings.ReplaceAll(values, " ", "\n")), "", 0)
+		require.ErrorContains(t, err, fmt.Sprintf("line %d looks like a total", index+1), values)
+		_, err = parsePlayers(strings.NewReader("name,account\nx,"+strings.ReplaceAll(values, " ", "\nx,")), "", 0)
+		require.ErrorContains(t, err, fmt.Sprintf("line %d looks like a total", index+2), values)
+	}
+}
+
+func TestCommentedRowIsRefused(t *testing.T) {
+	for _, cell := range []string{"#2027-01-05", "#2", "#2nd", "-- b", ";b", "/* b"} {
+		_, err := parsePlayers(strings.NewReader("label,account\n1,41\n"+cell+",66\n3,57\n"), "", 0)
+		require.ErrorContains(t, err, "line 3 looks like a comment", cell)
+	}
+}
+
+func TestRandomPlayersRarelyNeedAPlayerCount(t *testing.T) {
+	const fileCount, playerCount = 100, 300
+	for accountCount, maxRefusalCount := range map[int]int{400: 30, 3000: 15, 6_000_000: 1} {
+		random := rand.New(rand.NewPCG(1, 0))
+		for _, isSorted := range []bool{false, true} {
+			refusalCount := 0
+			for range fileCount {
+				var accounts []uint64
+				for len(accounts) < playerCount {
+					if account := uint64(random.IntN(accountCount)); !slices.Contains(accounts, account) {
+						accounts = append(accounts, account)
+					}
+				}
+				if isSorted {
+					slices.Sort(accounts)
+				}
+				text := strings.ReplaceAll(strings.Trim(fmt.Sprint(accounts), "[]"), " ", "\n")
+				if _, err := parsePlayers(strings.NewReader(text), "", 0); err != nil {
+					refusalCount++
+				}
+			}
+			require.LessOrEqual(t, refusalCount, maxRefusalCount, "accountCount=%d isSorted=%t", accountCount, isSorted)
+		}
 	}
 }
 

@@ -6,10 +6,17 @@ import (
 	"slices"
 )
 
+const (
+	// rowsPerLowAccount limits the accounts below a count that has rows on both sides to one in this many, rounded up.
+	rowsPerLowAccount = 50
+	// sortedPrefixDivisor selects the first tenth of an ascending file, where an account is often the sum of the lower ones.
+	sortedPrefixDivisor = 10
+)
+
 var (
 	summaryWordPattern = regexp.MustCompile(`(?i)\b((sub)?totals?|sum|count|average)\b`)
-	// commentPattern excludes a rank such as #1.
-	commentPattern = regexp.MustCompile(`^(#(\D|$)|//)`)
+	commentPattern     = regexp.MustCompile(`^(#|//|/\*|;|--.*[^-])`)
+	rankPattern        = regexp.MustCompile(`^#\d+$`)
 )
 
 // checkRowsAreClear returns an error for a row of t that has a second reading, as a comment or a summary. players has the account of
@@ -19,8 +26,10 @@ func (t playerTable) checkRowsAreClear(players []uint64) error {
 		return fmt.Errorf("line %d looks like %s: delete it, or pass the number of players as --player-count if every row is one",
 			t.rows[index].lineNumber, reason)
 	}
+	// #1 may be a commented row number, unless the whole column has that form.
+	hasRanks := !slices.ContainsFunc(t.rows, func(row playerRow) bool { return !rankPattern.MatchString(row.cells[0]) })
 	for index, row := range t.rows {
-		if commentPattern.MatchString(row.cells[0]) {
+		if !hasRanks && commentPattern.MatchString(row.cells[0]) {
 			return makeError(index, "a comment")
 		} else if slices.ContainsFunc(row.cells, summaryWordPattern.MatchString) {
 			return makeError(index, "a total")
@@ -29,15 +38,19 @@ func (t playerTable) checkRowsAreClear(players []uint64) error {
 	if isRange(players) {
 		return nil
 	}
-	// A list has no labels, so it has no groups, and a summary only at its end.
-	isList := len(t.header.cells) == 1
-	if index := findSummary(players, isList, true); index >= 0 {
-		return makeError(index, fmt.Sprintf("a total, because %d is the count, sum or average of the rows above it", players[index]))
+	makeSummaryError := func(index int, side string) error {
+		return makeError(index, fmt.Sprintf("a total, because %d is the count, sum or average of the rows %s it", players[index], side))
+	}
+	if index := findSummary(players, t.header.lineNumber > 0); index >= 0 {
+		return makeSummaryError(index, "above")
 	}
 	reversed := slices.Clone(players)
 	slices.Reverse(reversed)
-	if index := findSummary(reversed, false, false); index >= 0 && !isList {
-		return makeError(len(players)-1-index, fmt.Sprintf("a total, because %d is the count, sum or average of the rows below it", reversed[index]))
+	if index := findSummary(reversed, false); index >= 0 {
+		return makeSummaryError(len(players)-1-index, "below")
+	}
+	if hasSummaryAtBothEnds(players) {
+		return makeSummaryError(0, "below")
 	}
 	return nil
 }
@@ -48,26 +61,71 @@ func isRange(accounts []uint64) bool {
 	return distinct[len(distinct)-1]-distinct[0] == uint64(len(distinct)-1)
 }
 
+// rowStatistics describes the rows that a summary may cover.
+type rowStatistics struct {
+	rowCount, sum uint64
+	accounts      map[uint64]bool
+	// lowAccountCount is the number of accounts below rowCount.
+	lowAccountCount uint64
+}
+
+func makeRowStatistics(values []uint64) rowStatistics {
+	statistics := rowStatistics{accounts: map[uint64]bool{}}
+	for _, value := range values {
+		statistics.addRow(value)
+	}
+	return statistics
+}
+
+func (s *rowStatistics) addRow(value uint64) {
+	if value < s.rowCount && !s.accounts[value] {
+		s.lowAccountCount++
+	}
+	s.accounts[value] = true
+	if s.accounts[s.rowCount] {
+		s.lowAccountCount++
+	}
+	s.rowCount, s.sum = s.rowCount+1, s.sum+value
+}
+
+func (s *rowStatistics) isCount(value uint64) bool {
+	return value == s.rowCount || value == uint64(len(s.accounts))
+}
+
+func (s *rowStatistics) isSumOrAverage(value uint64) bool {
+	return value == s.sum || s.sum%s.rowCount == 0 && value == s.sum/s.rowCount
+}
+
 // findSummary returns the index of the first of values that summarizes all earlier ones, or -1. However a table is grouped and
-// labelled, the summary nearest to one of its ends does that. isDownward is set if values are in the order of the file.
-func findSummary(values []uint64, isLastOnly, isDownward bool) int {
-	sum, lowest, seen := values[0], values[0], map[uint64]bool{values[0]: true}
+// labelled, the summary nearest to one of its ends does that. followsHeader is set if a count in the last row may include a header.
+func findSummary(values []uint64, followsHeader bool) int {
+	earlier, isSorted := makeRowStatistics(values[:1]), slices.IsSorted(values)
 	for index := 1; index < len(values); index++ {
-		value, previous, rowCount, isLast := values[index], values[index-1], uint64(index), index == len(values)-1
-		isCount := value == rowCount || value == uint64(len(seen))
-		if isLast && isDownward {
-			// A count of the whole column includes the header.
-			isCount = (isCount || !isLastOnly && value == rowCount+1) && value < previous
+		value, previous := values[index], values[index-1]
+		isCount := earlier.isCount(value)
+		if index == len(values)-1 {
+			isCount = isCount || followsHeader && value == earlier.rowCount+1
 		} else {
-			isCount = isCount && value < lowest && (isLast || value <= values[index+1])
+			// If many accounts are as low as the row numbers, or descend through them, some row has its own number by chance.
+			isCount = isCount && earlier.lowAccountCount <= (earlier.rowCount+rowsPerLowAccount-2)/rowsPerLowAccount && value <= values[index+1]
 		}
-		isSumOrAverage := value == sum || !isLastOnly && sum%rowCount == 0 && value == sum/rowCount
-		isInStep := index > 1 && value-previous == previous-values[index-2]
+		isInSequence := index > 1 && value-previous == previous-values[index-2] || isSorted && index < len(values)/sortedPrefixDivisor
 		// A value that repeats an account gives nobody an item.
-		if (isCount && len(values) > 2 || isSumOrAverage) && !isInStep && !seen[value] && (isLast || !isLastOnly) {
+		if (isCount && len(values) > 2 || earlier.isSumOrAverage(value)) && !isInSequence && !earlier.accounts[value] {
 			return index
 		}
-		sum, lowest, seen[value] = sum+value, min(lowest, value), true
+		earlier.addRow(value)
 	}
 	return -1
+}
+
+// hasSummaryAtBothEnds reports whether the first and the last of values summarize the others. Each hides the other from findSummary.
+func hasSummaryAtBothEnds(values []uint64) bool {
+	if len(values) < 4 {
+		return false
+	}
+	inner := makeRowStatistics(values[1 : len(values)-1])
+	isSummary := func(value uint64) bool { return inner.isCount(value) || inner.isSumOrAverage(value) }
+	first, last := values[0], values[len(values)-1]
+	return isSummary(first) && isSummary(last) && (!inner.accounts[first] || !inner.accounts[last])
 }
