@@ -8,6 +8,8 @@ pages of different heights, so canceled offers led and the best one was missing.
 **Fix.** Every card with an order follows the latest state: the item, its auction, listings, offers and an account's orders. One poll serves all cards of a page, and a change moves the whole page.
 A longer list of offers is loaded again from its start. The auction's card names its height, and an omitted list says why.
 
+A second model tester found that a page with exactly 20 orders never got its button, because the poll compared only the rows. It now also notices a new cursor.
+
 **Tests.** `sdk/test/explorer-orders.test.ts`, in a browser.
 
 **Cost.** A visible page reads its orders again every 2 s.

@@ -12,8 +12,8 @@ import {
 } from "./components.js";
 import { createElement, createLink, type Content } from "./dom.js";
 import { formatExactDuration, formatInteger, formatName, formatTime } from "./format.js";
-import { renderList, type ListDefinition } from "./list.js";
-import { hasChanged, type Snapshot } from "./snapshot.js";
+import { renderList, type ListDefinition, type ListPage } from "./list.js";
+import { hasPageChanged, type Snapshot } from "./snapshot.js";
 
 const PAGE_LIMIT = 20;
 
@@ -53,10 +53,10 @@ function renderLatestList<Row>(
   if (snapshot.linkHeight !== undefined) return renderOmission(route, name);
   if (snapshot.stalledHeight !== undefined) return renderNote(`The gateway cannot list ${name} during a stall.`);
   const pageCount = snapshot.pageCounts.get(title) ?? 1;
-  const shownPages = new Map<string, Row[]>();
+  const shownPages = new Map<string, ListPage<Row>>();
   snapshot.followLatest(async (options) => {
-    for (const [cursor, rows] of shownPages)
-      if (hasChanged(rows, (await list.loadPage({ ...options, cursor, limit: PAGE_LIMIT })).rows)) return true;
+    for (const [cursor, page] of shownPages)
+      if (hasPageChanged(page, await list.loadPage({ ...options, cursor, limit: PAGE_LIMIT }))) return true;
     return false;
   });
   return renderList(snapshot, {
@@ -72,7 +72,7 @@ function renderLatestList<Row>(
         throw snapshot.options.signal.reason; // The move has discarded this card.
       }
       const page = await list.loadPage(options);
-      shownPages.set(options.cursor, page.rows);
+      shownPages.set(options.cursor, page);
       return page;
     },
   });

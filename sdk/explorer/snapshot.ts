@@ -4,6 +4,7 @@ import { convertUint64 } from "../src/protocol/wire.js";
 import { SHORT_TIMEOUT_MS, type PageContext } from "./context.js";
 import { createElement, replaceKeepingInput, updateChildren } from "./dom.js";
 import { renderError } from "./failure.js";
+import type { ListPage } from "./list.js";
 import { startPolling } from "./poller.js";
 
 /** Each poll costs a pairing. */
@@ -40,6 +41,11 @@ export function hasChanged(shown: unknown, latest: unknown): boolean {
       key === "height" ? undefined : typeof member === "bigint" ? String(member) : member,
     );
   return encodeValue(shown) !== encodeValue(latest);
+}
+
+/** A full last page has also changed if further rows now follow it. */
+export function hasPageChanged<Row>(shown: ListPage<Row>, latest: ListPage<Row>): boolean {
+  return hasChanged(shown.rows, latest.rows) || (!shown.nextCursor && Boolean(latest.nextCursor));
 }
 
 export interface SnapshotDefinition {
@@ -109,7 +115,7 @@ export async function renderSnapshot(
     };
     const { loadItems } = definition;
     if (loadItems && items && "page" in items)
-      snapshot.followLatest(async (call) => hasChanged(items.page.rows, (await loadItems({ ...call, ...range })).rows));
+      snapshot.followLatest(async (call) => hasPageChanged(items.page, await loadItems({ ...call, ...range })));
     try {
       const page = await definition.render(snapshot);
       // The first page appears while its lists load. A later one must not remove rows from the screen meanwhile.

@@ -99,6 +99,18 @@ test("more offers begin with the best one, and lack the canceled ones", async (c
   await explorer.openRoute(`item/${drop}/0/at/${height}`, "the offers by price");
 });
 
+test("a full page of offers gets its button once another follows", async (context) => {
+  const [drop, buyer] = [55, 56];
+  await createItem(drop);
+  await Promise.all(Array.from({ length: 20 }, (_, index) => makeOffer(buyer, drop, 100 + index)));
+  const explorer = await openExplorer(context);
+  await explorer.openRoute(`drop/${drop}`, "Offers by price");
+  await explorer.getRows("Offers", 20);
+  await makeOffer(buyer, drop, 1);
+  await explorer.clickButton("Offers");
+  assert.equal((await explorer.getRows("Offers", 21))[20]?.[1], "1");
+});
+
 test("the next listings continue the list, and begin in view", async (context) => {
   const [drop, serials] = [60, [...Array(260).keys()]];
   await submitOperation(client, drop, { op: "create_drop", drop, supply: serials.length, price: 1 });
