@@ -156,25 +156,22 @@ func startSmallChangingNetwork(t *testing.T, slotCount int64) *changingNetwork {
 	return c
 }
 
-// Each change adds as many consensus nodes as the fault bound permits.
+// The 4 nodes that stay are only f of the next 13, so their word cannot show the joiners that the network is running.
 func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
 	c := startSmallChangingNetwork(t, 2)
 	require.NoError(t, os.Rename(c.addExecutorArchive(), c.getPath("unmounted")))
 
-	for _, nextCount := range []int{5, 7, 10, 13} {
-		members := c.listNodes("consensus")
-		c.beginChange()
-		joining := listNames("joiner", nextCount)[len(members):]
-		for _, name := range joining {
-			c.createNamedNode("consensus", name)
-		}
-		c.proposeChange()
-		c.runOperatorStep("join", joining...)
-		c.startNodes(joining...)
-		c.runOperatorStep("approve", members[1:2*len(members)/3+1]...)
-		c.waitForEpoch(c.listNodes()...)
-		c.sealFurtherHeights(4)
+	c.beginChange()
+	var joining []string
+	for _, name := range listNames("joiner", 9) {
+		joining = append(joining, c.createNamedNode("consensus", name))
 	}
+	c.proposeChange()
+	c.runOperatorStep("join", joining...)
+	c.startNodes(joining...)
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(c.listNodes()...)
+	c.sealFurtherHeights(4)
 }
 
 // The members that stay switch binaries, so none can tell the joiner that it is ordering. Without consensus-3, the quorum needs the joiner.

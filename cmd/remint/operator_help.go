@@ -57,9 +57,9 @@ invalidates the proposal.
 
 f is the largest number below a third of a role. A change is refused unless, in each role:
 
-  - Every convicted node leaves, and at most f others leave or move. Consensus nodes that leave do not count.
+  - Every convicted node leaves, and at most f others leave or move.
   - At most f of the next members join or move, apart from the successors of convicted nodes.
-    A role of up to 3 nodes grows by one.
+    A role of up to 3 nodes grows by one. Among consensus nodes, both limits count only moves.
   - At least f+1 nodes stay at their address.
   - A role with 4 or more nodes keeps at least 4.
   - Addresses and keys are distinct, and a node key that has left does not return.

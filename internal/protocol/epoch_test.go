@@ -18,7 +18,7 @@ import (
 )
 
 // candidates holds nodes that are not members.
-var candidates, _ = devkeys.Deal(Hash{2}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 5, Executors: 6, Verifiers: 1})
+var candidates, _ = devkeys.Deal(Hash{2}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 2, Executors: 6, Verifiers: 1})
 
 func makeChange() *Change {
 	return &Change{Version: Version, GenesisHash: committee.GenesisHash, Epoch: 1, ClusterSize: 7}
@@ -84,7 +84,7 @@ func TestCheckChange(t *testing.T) {
 			alter: func(c *Change) {
 				addJoining(c, peer.Consensus, 2)
 				c.ShareKeys = slices.Repeat(committee.ShareKeys[:1], 6)
-			}, expected: "of 6 consensus nodes, 2 join",
+			},
 		},
 		"no resharing":         {alter: func(c *Change) { addLeaving(c, peer.Consensus, 1); addJoining(c, peer.Consensus, 1) }, expected: "0 share_keys"},
 		"wrong epoch":          {alter: func(c *Change) { c.Epoch = 2 }, expected: "epoch=2"},

@@ -9,8 +9,7 @@ import (
 
 // checkFaultBound checks that role works through the change to the members next. A leaving node takes its data
 // away, a joining one has none yet, and one with a new address is unreachable until its operator has moved it.
-// So all three count against f. Consensus nodes begin each epoch without data, so there a leaving one does not.
-// A joining one does, because it may begin its epoch again after the loss of its disk.
+// So all three count against f. Consensus nodes begin each epoch without data, so there only a move does.
 func (r ChangeRules) checkFaultBound(role peer.Role, next []Member, convicted bitmap.Bitmap) error {
 	stayingCount, leavingCount, movingCount := 0, 0, 0
 	for index, member := range r.committee.GetMembers(role) {
@@ -44,7 +43,7 @@ func (r ChangeRules) checkFaultBound(role peer.Role, next []Member, convicted bi
 	case stayingCount-movingCount < requiredCount:
 		return fmt.Errorf("fault bound: %d of %d %s nodes are from epoch %d and keep their address, expected at least %d",
 			stayingCount-movingCount, len(next), role, r.committee.Epoch, requiredCount)
-	case joiningCount+movingCount > maxJoiningCount:
+	case role != peer.Consensus && joiningCount+movingCount > maxJoiningCount:
 		return fmt.Errorf("fault bound: of %d %s nodes, %d join without replacing a convicted one and %d move, expected at most %d in total",
 			len(next), role, joiningCount, movingCount, maxJoiningCount)
 	}

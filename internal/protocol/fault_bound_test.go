@@ -2,7 +2,6 @@ package protocol_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,29 +46,15 @@ func TestNewSitesDoNotCountAgainstTheFaultBound(t *testing.T) {
 	require.NoError(t, committee.Changes().CheckChange(change, &ChainState{}))
 }
 
-func TestConsensusJoinersCountAgainstTheFaultBound(t *testing.T) {
-	for _, test := range []struct {
-		leavingCount, joiningCount, movingCount int
-		expected                                string
-	}{
-		{1, 1, 0, ""},
-		{0, 1, 0, ""},
-		{2, 2, 0, "of 4 consensus nodes, 2 join"},
-		{0, 2, 0, "of 6 consensus nodes, 2 join"},
-		{2, 5, 0, "of 7 consensus nodes, 5 join"},
-		{1, 1, 1, "1 join without replacing a convicted one and 1 move"},
-		{2, 2, 1, "1 of 4 consensus nodes are from epoch 0"},
-	} {
-		change := makeMoves(peer.Consensus, test.movingCount)
-		addLeaving(change, peer.Consensus, test.leavingCount)
-		addJoining(change, peer.Consensus, test.joiningCount)
-		change.ShareKeys = slices.Repeat(committee.ShareKeys[:1], len(committee.Consensus)-test.leavingCount+test.joiningCount)
-		if err := committee.Changes().CheckChange(change, &ChainState{}); test.expected == "" {
-			require.NoError(t, err)
-		} else {
-			require.ErrorContains(t, err, test.expected)
-		}
-	}
+func TestConsensusJoinersDoNotCountAgainstTheFaultBound(t *testing.T) {
+	change := makeChange()
+	addLeaving(change, peer.Consensus, 2)
+	addJoining(change, peer.Consensus, 2)
+	change.ShareKeys = committee.ShareKeys
+	require.NoError(t, committee.Changes().CheckChange(change, &ChainState{}))
+
+	change.Entries = append(change.Entries, makeMoves(peer.Consensus, 1).Entries...)
+	require.ErrorContains(t, committee.Changes().CheckChange(change, &ChainState{}), "1 of 4 consensus nodes are from epoch 0")
 }
 
 func TestJoinersCountAgainstTheFaultBound(t *testing.T) {
@@ -90,14 +75,4 @@ func TestJoinersCountAgainstTheFaultBound(t *testing.T) {
 	addLeaving(change, peer.Executor, 5)
 	addJoining(change, peer.Executor, 5)
 	require.NoError(t, committee.Changes().CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4)}))
-}
-
-// Earlier releases approved such changes.
-func TestSealedChangeWithTooManyConsensusJoinersStaysValid(t *testing.T) {
-	change := makeChange()
-	addLeaving(change, peer.Consensus, 2)
-	addJoining(change, peer.Consensus, 2)
-	change.ShareKeys = committee.ShareKeys
-	_, err := committee.Changes().ApplyTransition(makeTransition(t, change))
-	require.NoError(t, err)
 }

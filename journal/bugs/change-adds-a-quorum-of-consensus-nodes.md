@@ -7,9 +7,11 @@
 **Cause:** `checkFaultBound` exempted consensus joiners, because that role begins each epoch without data. But a joiner may begin its epoch without the file `launch`,
 also after it has lost its disk, and the argument for that assumes at most f of them.
 
-**Fix:** The exemption is gone. Only the approval of a change has the bound, so transitions that an earlier release sealed stay valid, and no rules version is needed.
-In such an epoch, an emptied joiner needs the file `launch`.
+**Fix:** In an epoch with more than f joiners, an emptied joiner needs the file `launch`, so the argument holds again. The help now says plainly that only moves count among consensus nodes.
 
-**Test:** `TestConsensusJoinersCountAgainstTheFaultBound`, which replaces a test of the exemption, `TestSealedChangeWithTooManyConsensusJoinersStaysValid` and `TestEmptiedJoinerBeginsItsEpochOnlyAmongAtMostFJoiners`.
+**What was undone:** A first fix also refused such changes. That broke the growth from 4 to 7 nodes in one change, which 832d8504 allows on purpose and an earlier bug's script uses, and it weakened
+`TestUnreachableArchiveStopsNoGrowthOfARunningNetwork`. The rule above already covers the loss of a disk, so the limit was removed and the older tests are back. The tester's script asserts the refusal, and so still fails.
 
-**Cost:** Growing from 4 to 13 consensus nodes takes 4 changes (5, 7, 10, 13) instead of one, and replacing 2 of 4 takes two.
+**Test:** `TestEmptiedJoinerBeginsItsEpochOnlyAmongAtMostFJoiners`.
+
+**Cost:** Such a joiner waits for the other members instead of beginning the epoch.

@@ -176,7 +176,7 @@ func isJoiner(config Config) bool {
 	return previous != nil && !previous.HasEverIncluded(config.Identity.NodeKey.Public())
 }
 
-// hasTooManyJoiners reports whether more consensus nodes have joined in the epoch of committee than CheckChange permits.
+// hasTooManyJoiners reports whether more than f consensus nodes have joined in the epoch of committee.
 func hasTooManyJoiners(committee *protocol.Committee) bool {
 	joinerCount := 0
 	for _, member := range committee.Consensus {
@@ -191,8 +191,8 @@ func hasTooManyJoiners(committee *protocol.Committee) bool {
 // other members carry their disks over. Only an operator who states both that and the intact nodes can overrule it.
 func isLaunchForbidden(config Config) bool {
 	if config.Committee.Epoch > 0 && config.IntactNodeCount == nil {
-		// The joiners and the intact nodes that have missed the epoch are at most f each, and so no quorum. An earlier release
-		// may have sealed a change with more joiners.
+		// At most f joiners and the at most f intact nodes that have missed the epoch are no quorum. More joiners
+		// could be one, so each of those needs its launch file.
 		return !isJoiner(config) || !config.IsFirstStart && hasTooManyJoiners(config.Committee)
 	}
 	isPermitted := !config.IsLaunchForbidden && config.LaunchEpoch == config.Committee.Epoch
