@@ -36,6 +36,20 @@ func TestUnsentDraftPreventsADirectCreation(t *testing.T) {
 	}
 }
 
+func TestDraftedCreationWithAnOccurrenceIsSafeToRepeat(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	const creation = "create-account --dev-account 1 --new-key a.key --draft "
+	for range 2 {
+		f.runWallet(creation+"a.json --occurrence 1", false, "operation 0: create_account")
+	}
+	for _, suffix := range []string{"a.json", "a.json --occurrence 2", "b.json --occurrence 1"} {
+		f.runWallet(creation+suffix, true, "may still get one")
+	}
+	draft, err := wallet.ReadDraftFile(f.openClient(), "a.json")
+	require.NoError(t, err)
+	require.Len(t, draft.Steps(), 1)
+}
+
 func TestUnfinishedCreationPreventsAnotherButNotItsReplacement(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	const creation = "create-account --dev-account 1 --new-key a.key"

@@ -26,4 +26,5 @@ The import of the genesis accounts also took an account above the header for a t
 **Tests.** `TestAmbiguousPlayerFilesAreRefused`, `TestSummaryIsRefusedUnderAnyLabel`, `TestExactSummaryIsRefusedInListsAndAmongLowAccounts`, `TestCommentedRowIsRefused`,
 `TestRandomPlayersRarelyNeedAPlayerCount`, `TestPlayerCountDecidesAnUnclearRow`, `TestPlayerFilesAsPeopleSaveThem`, `TestRangesOfAccountsAreNotTakenForTotals` and `TestImportNamesLineAndCause`.
 
-**Cost.** A file with comments needs an edit, and one with a player who looks like a comment or a total needs `--player-count`.
+**Cost.** Of unsorted files with 300 random players, 14% are refused among 400 accounts, 6% among 3,000, and none of 2,100 among 6 million. No sorted one was.
+A file with comments needs an edit, and one with a player who looks like a comment or a total needs `--player-count`.

@@ -12,6 +12,9 @@
 **Failed attempt.** The first fix skipped a keyed command that equalled the last operation, and exited with 0. A second model tester drafted three equal purchases and got one. It also ignored commands
 without a key, so the second party of a repeated swap still paid twice. Beginning the draft anew was only reasoned about, and could silently drop later operations.
 
-**Test.** `TestRepeatedDraftCommandWithAKeyPaysOnce`.
+**Follow-up.** A third model tester suspected that a repeated `create-account --new-key --draft --occurrence 1` fails. It did, because the first run marks the key file against a second creation.
+That check now applies only if the command adds an operation.
+
+**Tests.** `TestRepeatedDraftCommandWithAKeyPaysOnce` and `TestDraftedCreationWithAnOccurrenceIsSafeToRepeat`.
 
 **Cost.** A script that drafts equal operations under one key, or that repeats its commands, needs `--occurrence`.

@@ -89,15 +89,28 @@ func isEqualStep(a, b client.Step) bool {
 	return a.Account == b.Account && bytes.Equal(a.Operation.Encode(), b.Operation.Encode())
 }
 
-// addStep returns steps with step. A retry and a further equal operation are the same command, so a draft with a chosen nonce,
-// which must pay once, needs d.Occurrence to tell them apart. hasOwnNonce is set if this command names that nonce.
-func (d *DraftTarget) addStep(session *Session, steps []client.Step, step client.Step, hasChosenNonce, hasOwnNonce bool) ([]client.Step, error) {
-	var equalCount uint64
+func countEqualSteps(steps []client.Step, step client.Step) (equalCount uint64) {
 	for _, other := range steps {
 		if isEqualStep(other, step) {
 			equalCount++
 		}
 	}
+	return equalCount
+}
+
+// hasOccurrence reports whether the draft file has d.Occurrence of step, so that appendOperation will add nothing.
+func (d *DraftTarget) hasOccurrence(ledger *client.Client, step client.Step) bool {
+	if d.Occurrence == 0 {
+		return false
+	}
+	draft, err := ReadDraftFile(ledger, d.Path) // appendOperation reports an error.
+	return err == nil && d.Occurrence <= countEqualSteps(draft.Steps(), step)
+}
+
+// addStep returns steps with step. A retry and a further equal operation are the same command, so a draft with a chosen nonce,
+// which must pay once, needs d.Occurrence to tell them apart. hasOwnNonce is set if this command names that nonce.
+func (d *DraftTarget) addStep(session *Session, steps []client.Step, step client.Step, hasChosenNonce, hasOwnNonce bool) ([]client.Step, error) {
+	equalCount := countEqualSteps(steps, step)
 	// The command of the first step named the nonce, so one without it is no retry of that.
 	mayBeRetry := equalCount > 1 || equalCount == 1 && (hasOwnNonce || !isEqualStep(steps[0], step))
 	switch {
@@ -113,16 +126,11 @@ func (d *DraftTarget) addStep(session *Session, steps []client.Step, step client
 	return append(steps, step), nil
 }
 
-// appendOperation adds the operation of party to the draft file, which it creates if there is none.
+// appendOperation adds the operation of party to the draft file, which it creates if there is none. The caller holds lockDraftFile.
 func (d *DraftTarget) appendOperation(
 	ctx context.Context, session *Session, party client.Party, operation client.Operation,
 	options client.SignOptions,
 ) error {
-	lock, err := lockDraftFile(ctx, d.Path)
-	if err != nil {
-		return err
-	}
-	defer releaseLock(lock)
 	var parties []client.Party
 	var steps []client.Step
 	hasOwnNonce := options.Nonce != nil

@@ -164,18 +164,20 @@ func (k *keyArgument) checkCreationNonce(ctx context.Context, ledger *client.Cli
 	return err
 }
 
-// runOffline calls output, which hands the operation of account to another command.
-func (k *keyArgument) runOffline(ctx context.Context, session *Session, account uint64, output func() error) error {
+// runOffline calls output, which hands the operation of account to another command. isRetry is set if output adds no further operation.
+func (k *keyArgument) runOffline(ctx context.Context, session *Session, account uint64, isRetry bool, output func() error) error {
 	if k.newKey == nil {
 		return output()
 	}
 	// A nonce does not exclude a second operation in the same draft.
 	creationID := k.makeCreationID(account, nil)
-	if err := k.checkCreation(creationID); err != nil {
-		return err
-	}
-	if err := k.checkKeyHasNoAccount(ctx, session.Ledger); err != nil {
-		return err
+	if !isRetry {
+		if err := k.checkCreation(creationID); err != nil {
+			return err
+		}
+		if err := k.checkKeyHasNoAccount(ctx, session.Ledger); err != nil {
+			return err
+		}
 	}
 	if err := output(); err != nil {
 		return err

@@ -98,7 +98,13 @@ func (s *Send) draftOperation(ctx context.Context, session *Session) error {
 	if s.Operation, err = session.Ledger.BindBid(ctx, s.Operation); err != nil {
 		return err
 	}
-	return s.keyArgument.runOffline(ctx, session, party.Account, func() error {
+	lock, err := lockDraftFile(ctx, s.Draft.Path)
+	if err != nil {
+		return err
+	}
+	defer releaseLock(lock)
+	isRetry := s.Draft.hasOccurrence(session.Ledger, client.Step{Account: party.Account, Operation: s.Operation})
+	return s.keyArgument.runOffline(ctx, session, party.Account, isRetry, func() error {
 		return s.Draft.appendOperation(ctx, session, party, s.Operation, s.options)
 	})
 }
@@ -134,7 +140,7 @@ func (s *Send) sendOperation(ctx context.Context, session *Session) error {
 	if !s.IsSignOnly {
 		return s.reportAttempt(ctx, session, makeAttempt(ctx, session, transaction))
 	}
-	return s.keyArgument.runOffline(ctx, session, account, func() error { return printSignedTransaction(session, transaction) })
+	return s.keyArgument.runOffline(ctx, session, account, false, func() error { return printSignedTransaction(session, transaction) })
 }
 
 // signOperation signs the operation. isReplacement is set if each transaction of an earlier run has expired or shares its nonce.
