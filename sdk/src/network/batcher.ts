@@ -38,6 +38,10 @@ export class Batcher<Input, Output> {
     });
   }
 
+  hasOpenRequest(): boolean {
+    return this.requestCount > 0;
+  }
+
   private scheduleFlush(startTimeMs: number): void {
     this.isScheduled = true;
     setTimeout(() => {

@@ -28,6 +28,8 @@ export const FORGERY_BACKOFF_MS = 60_000;
 const RECENT_FAILURE_MS = 30_000;
 const MAX_SUBMIT_REQUESTS = IS_BROWSER ? 3 : 64;
 const MAX_READ_REQUESTS = IS_BROWSER ? 1 : 16;
+/** The connections that close in each FAILURE_BACKOFF_MS while single reads are open: those of both read queues. */
+const MAX_BURST_CLOSES = 2 * MAX_READ_REQUESTS;
 /** An overloaded gateway admits a request with this header before the others of its address. */
 const RETRY_AGE_HEADER = "Remint-Retry-Age";
 /** Scales the silence timeout for an answer that comes from a gateway's disk. */
@@ -128,6 +130,7 @@ export class Gateway {
   responseTimeMs = -Infinity;
   private readProgressTimeMs = -Infinity;
   private reconnectUntilMs = 0;
+  private closeWindow = { endTimeMs: 0, closeCount: 0 };
   private probe: Promise<unknown> | undefined;
 
   constructor(
@@ -139,8 +142,7 @@ export class Gateway {
     private readonly transfers: TransferMonitor,
   ) {
     const recordResponse = () => void (this.responseTimeMs = performance.now());
-    const inner =
-      customTransport ?? createGatewayTransport(url, () => performance.now() < this.reconnectUntilMs, recordResponse);
+    const inner = customTransport ?? createGatewayTransport(url, () => this.allowClose(), recordResponse);
     const transport: Transport = {
       unary: (method, ...parameters) =>
         inner.unary(method, ...parameters).then((response) => (recordResponse(), response)),
@@ -219,6 +221,16 @@ export class Gateway {
     return monitorStream(this.freshness, receiveMessages(timeoutMs, parent, openStream, checkProgress), () => {
       this.prober.probeElsewhere(this);
     });
+  }
+
+  /** Decides whether the next request closes its connection. Each rejected single read would otherwise cost a handshake. */
+  private allowClose(): boolean {
+    const nowMs = performance.now();
+    if (nowMs >= this.reconnectUntilMs) return false;
+    if (!this.singleReads.hasOpenRequest()) return true;
+    if (nowMs >= this.closeWindow.endTimeMs)
+      this.closeWindow = { endTimeMs: nowMs + FAILURE_BACKOFF_MS, closeCount: 0 };
+    return this.closeWindow.closeCount++ < MAX_BURST_CLOSES;
   }
 
   private async sendSubmissions(entries: BatchEntry<SubmitInput, UnverifiedUpdate>[]): Promise<void> {
