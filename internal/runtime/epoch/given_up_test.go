@@ -76,3 +76,48 @@ func TestMemberInAGivenUpEpochFails(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, checkErr)
 }
+
+// endEpochAt returns the epoch after committee, whose last block has height and timeMs.
+func endEpochAt(t *testing.T, committee *protocol.Committee, height, timeMs uint64) *protocol.Committee {
+	transition := makeTransition(committee, encodeEmptyChange(committee, 0))
+	transition.Block.Header.Height, transition.Block.Header.TimeMs = height, timeMs
+	transition.Record = makeRecord(committee, &transition.Block.Header)
+	next, err := committee.Changes().ApplyTransition(transition)
+	require.NoError(t, err)
+	return next
+}
+
+// runStaleGateway returns the failure of a gateway in saved that verifies no block, or nil. The members are in current.
+func runStaleGateway(t *testing.T, saved, current *protocol.Committee) error {
+	world := simulation.NewWorld(1, simulation.Options{})
+	startNode(t, world, consensusID, executorID, current)
+	startNode(t, world, executorID, consensusID, current)
+	world.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) error {
+		return NewSupervisor(env, Config{
+			Committee: saved, Host: &testNode{}, IsCurrent: func() bool { return false },
+			StartRole: func(node.Env, *protocol.Committee, protocol.Identity) error { return nil },
+		}).Start()
+	})
+	world.RunFor(time.Minute)
+	return world.Err()
+}
+
+func TestGatewayInAGivenUpEpochFailsAfterAnotherChange(t *testing.T) {
+	first := makeFirstEpoch(t)
+	givenUp, second := endEpochAt(t, first, 100, endTimeMs), endEpochAt(t, first, 10, endTimeMs+1)
+	for name, current := range map[string]*protocol.Committee{
+		"same epoch number":                 second,
+		"later epoch below the base height": endEpochAt(t, second, 20, endTimeMs+2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, runStaleGateway(t, second, current), "a gateway of the members' ledger")
+			var checkErr error
+			if err := runStaleGateway(t, givenUp, current); err == nil {
+				checkErr = errors.New("a gateway keeps running in epoch 1, although the members have another transition into it")
+			} else {
+				require.ErrorContains(t, err, "another ledger with this genesis")
+			}
+			knownissue.ExpectFailure(t, checkErr)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -87,6 +89,31 @@ func TestEmptiedNodeRunsOnlyInTheEpochsOfItsPeers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEmptiedGatewayDiscardsAGivenUpEpochBeforeAMatchingOne(t *testing.T) {
+	first := makeFirstEpoch(t)
+	third := endEpoch(t, endEpoch(t, first))
+	// The gateway has saved the members' transition into epoch 2 after a given-up one into epoch 1.
+	saved := *third
+	saved.Previous = endEpochDifferently(t, first)
+	var checkErr error
+	// The seed selects the queried epochs and the order of the answers.
+	for seed := range uint64(8) {
+		world := simulation.NewWorld(seed, simulation.Options{})
+		startNode(t, world, executorID, consensusID, third)
+		gateway := startEmptiedNode(world, peer.ID{Role: peer.Gateway}, &saved)
+		world.RunFor(time.Minute)
+		require.NoError(t, world.Err())
+		require.NoError(t, gateway.CheckRunning())
+		require.Equal(t, third.Epoch, gateway.Committee.Epoch)
+		for _, committee := range gateway.started {
+			if committee.FindCommonEpoch(third) != committee.Epoch {
+				checkErr = fmt.Errorf("seed %d: the gateway started in epoch %d with a given-up transition into epoch 1", seed, committee.Epoch)
+			}
+		}
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
 
 func TestEmptiedGatewayDiscardsEpochsThatConsensusNodesLack(t *testing.T) {
