@@ -100,14 +100,25 @@ func (r *Runner) fillCores() {
 	}
 }
 
-func (r *Runner) startCheck(running *runningJob) {
+// occupyCore runs work on a free core, and then done on the loop.
+//
+// work starts behind all runnable goroutines. Go runs the most recently woken goroutine first, so the loop and a series of
+// slices would otherwise keep a thread to themselves, and a saturated process would read and send no messages.
+func (r *Runner) occupyCore(work, done func()) {
 	r.busyCount++
-	running.needsCheck, running.isChecking = false, true
-	r.env.Go(running.checkSignatures, func() {
+	r.env.Go(func() {
+		runtime.Gosched()
+		work()
+	}, func() {
 		r.busyCount--
-		running.isChecking = false
+		done()
 		r.fillCores()
 	})
+}
+
+func (r *Runner) startCheck(running *runningJob) {
+	running.needsCheck, running.isChecking = false, true
+	r.occupyCore(running.checkSignatures, func() { running.isChecking = false })
 }
 
 func (r *Runner) startSlice(running *runningJob) {
@@ -116,15 +127,12 @@ func (r *Runner) startSlice(running *runningJob) {
 		cost += job.tasks[running.startedCount].estimateCost(job.environment.Work)
 	}
 	end := running.startedCount
-	r.busyCount++
-	r.env.Go(func() { running.runTasks(start, end) }, func() {
-		r.busyCount--
+	r.occupyCore(func() { running.runTasks(start, end) }, func() {
 		if running.finishedCount += end - start; running.finishedCount == len(job.tasks) {
 			r.queue = slices.DeleteFunc(r.queue, func(other *runningJob) bool { return other == running })
 			running.result.status = r.getStatus()
 			running.done(running.result)
 		}
-		r.fillCores()
 	})
 }
 
