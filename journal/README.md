@@ -243,6 +243,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [weights-on-900-nodes](weights-on-900-nodes.md) | A measurement: commit 41a90a8a beside d3b75baa, and what bounds its rate | |
 | [behind-the-verifiers](behind-the-verifiers.md) | A measurement: what bounds the rate of 900 nodes without contract work | |
 | [capacity-on-900-nodes](capacity-on-900-nodes.md) | A measurement: the waits and the capacity after the cheaper messages, chunks and execution | |
+| [limits-on-900-nodes](limits-on-900-nodes.md) | A measurement: players, an overload, a stall, an outage and an epoch change | |
 | [scaling-curve](scaling-curve.md) | A measurement: the capacity with 6, 12 and 24 cores for verifiers and workers | |
 | [failures-on-900-nodes](failures-on-900-nodes.md) | A measurement: an outage, copies, an overload and Byzantine nodes at the peak | |
 | [proof-costs](proof-costs.md) | A measurement: the proofs of rules version 6 add 2.5% to the CPU time and 2.8% to the bytes | |
