@@ -5,8 +5,10 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +37,26 @@ func TestBenchInjectsFaultsAndChecksTheLedger(t *testing.T) {
 			t.Errorf("%d %s nodes restarted, expected 1", stats[role].DownCount, role)
 		}
 	}
+}
+
+func TestBenchKeepsItsNodesAfterALateStartAndAnError(t *testing.T) {
+	directory, basePort := reserveResources(t, singleGateway.slotCount)
+	n := newNetwork(t, directory)
+	require.NoError(t, os.WriteFile(n.getPath("hosts"), []byte("127.0.0.1 executor=4 "+singleGateway.roleCounts+"\n127.0.0.2 site=east\n"), 0o600))
+	runCommand(t, slices.Concat([]string{
+		"network", "generate", "--dir", directory, "--hosts", n.getPath("hosts"), "--base-port", strconv.Itoa(basePort), "--cluster-size=4",
+	}, genesisFlags)...)
+	n.readManifest()
+	// The result file of the second scenario cannot be written.
+	require.NoError(t, os.MkdirAll(n.getPath("results", "2-step-cores-127.0.0.1.json"), 0o700))
+	bench := startProcess(t, newSupervisorCommand("bench", "--hosts", n.getPath("hosts"), "--dir", directory, "--results", n.getPath("results"),
+		"--host=127.0.0.1", "--start-at=1", "step", "step"), n.getPath("bench.log"))
+	n.waitUntil("the schedule has ended", func() bool {
+		return bench.hasExited() || strings.Contains(string(readFile(t, n.getPath("bench.log"))), "keeping the nodes running")
+	})
+	require.False(t, bench.hasExited(), "bench exited: %s", readFile(t, n.getPath("bench.log")))
+	require.FileExists(t, n.getPath("results", "1-step-cores-127.0.0.1.json"))
+	n.getStatus()
+	bench.sendSignal(syscall.SIGTERM)
+	require.NotZero(t, bench.waitForExit(t))
 }

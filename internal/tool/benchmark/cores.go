@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -92,11 +93,11 @@ func readCoreSeconds(cores []*core) (usages []coreUsage, err error) {
 	return usages, err
 }
 
-// computePercentsSince returns the shares of the time between earlier and u, which are in seconds.
+// computePercentsSince returns the shares of the time between earlier and u, which are in seconds. All are 0 if no time has passed.
 func (u coreUsage) computePercentsSince(earlier coreUsage) coreUsage {
 	u.User, u.System, u.IOWait = u.User-earlier.User, u.System-earlier.System, u.IOWait-earlier.IOWait
 	u.Idle, u.Stolen = u.Idle-earlier.Idle, u.Stolen-earlier.Stolen
-	total := u.User + u.System + u.IOWait + u.Idle + u.Stolen
+	total := cmp.Or(u.User+u.System+u.IOWait+u.Idle+u.Stolen, 1)
 	for _, part := range []*float64{&u.User, &u.System, &u.IOWait, &u.Idle, &u.Stolen} {
 		*part = math.Round(1000*max(*part, 0)/total) / 10
 	}

@@ -117,8 +117,8 @@ func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
 	return periods
 }
 
-// Run does this machine's part. If that is only to run nodes, it keeps them running until ctx ends,
-// because the generators still check the ledger.
+// Run does this machine's part. If that is only to run nodes, it keeps them running until ctx ends, even after an
+// error, because the generators still await their last answers and check the ledger.
 func Run(ctx context.Context, config Config) error {
 	manifest, err := devnet.ReadManifest(config.Directory)
 	if err != nil {
@@ -144,13 +144,19 @@ func Run(ctx context.Context, config Config) error {
 		config.StartTime = time.Now().Truncate(time.Second)
 	}
 	periods := config.schedulePeriods(manifest)
+	if lateness := time.Since(periods[0].warmupTime); lateness > 0 {
+		fmt.Fprintf(config.Log, "late: this machine became ready %s after the load began\n", lateness.Round(time.Millisecond))
+	}
 	err = runPeriods(ctx, &config, periods, network, generators)
-	if err != nil {
+	if len(generators) == 0 {
+		if err != nil {
+			fmt.Fprintln(config.Log, "keeping the nodes running after an error:", err)
+		}
+		<-ctx.Done()
 		return err
 	}
-	if len(generators) == 0 {
-		<-ctx.Done()
-		return nil
+	if err != nil {
+		return err
 	}
 	if config.Start.Host == "" {
 		err := mergeReports(ctx, generators, periods)

@@ -39,6 +39,9 @@ func TestCoreUsageIsInPercentOfTheInterval(t *testing.T) {
 	if actual := later.computePercentsSince(earlier); actual != expected {
 		t.Errorf("usage %+v, expected %+v", actual, expected)
 	}
+	if actual := later.computePercentsSince(later); actual != (coreUsage{Core: 3}) {
+		t.Errorf("usage %+v in an empty interval, expected 0%%", actual)
+	}
 }
 
 func TestStealFieldAppliesToAnyScenario(t *testing.T) {
