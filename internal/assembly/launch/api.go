@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -48,6 +49,7 @@ func planAPI(directory *nodedir.Directory, committee *protocol.Committee) (serve
 	return httpserver.Config{
 		ServesHTTP2: true, MaxConnections: budget.ConnectionCount, MaxLargeInputs: budget.LargeInputCount, TrustedProxies: proxies,
 		CertificateFile: directory.ResolvePath(config.TLSCertificateFile), KeyFile: directory.ResolvePath(config.TLSKeyFile),
+		EndlessPaths: []string{remintv1connect.LedgerServiceStreamBlocksProcedure, remintv1connect.StorefrontServiceStreamEventsProcedure},
 	}, budget, err
 }
 
@@ -62,9 +64,15 @@ func (n *runningNode) startAPI(ctx context.Context, group *errgroup.Group, addre
 	if err != nil {
 		return err
 	}
-	n.apiListener = listener
+	drainContext, startDrain := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	n.apiListener, config.Drain, n.drainAPI = listener, drainContext.Done(), func() {
+		startDrain()
+		<-stopped
+	}
 	group.Go(func() error {
-		holdContext, cancel := context.WithTimeout(ctx, maxClientHold)
+		defer close(stopped)
+		holdContext, cancel := context.WithTimeout(drainContext, maxClientHold)
 		defer cancel()
 		for isInherited && n.checkServing(holdContext) != nil && holdContext.Err() == nil {
 			time.Sleep(readinessPollInterval)

@@ -36,9 +36,9 @@ type Options struct {
 	Start func(env node.Env, config roles.Config) (roles.Running, error)
 }
 
-// Run runs the node in directory until ctx ends or the node fails. The process must then exit,
-// because Run does not wait for an unfinished start, which may take minutes and is safe to abandon as
-// in a crash. A storage failure exits the process directly.
+// Run runs the node in directory until the node fails, or ctx ends and a gateway has answered its open requests.
+// The process must then exit, because Run does not wait for an unfinished start, which may take minutes and is safe to
+// abandon as in a crash. A storage failure exits the process directly.
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
 	// Certificate renewal hooks and log rotation send SIGHUP. Neither needs an action. A write to the log raises SIGPIPE
 	// if its reader is gone, and SIGTTOU in the background of a terminal.
@@ -50,14 +50,21 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 	}
 	var running atomic.Pointer[runningNode]
 	result := make(chan error, 1)
-	go func() { result <- runNode(ctx, directory, options, &running) }()
+	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopNode()
+	go func() { result <- runNode(nodeContext, directory, options, &running) }()
 	select {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		if running.Load() == nil {
-			return nil
-		}
-		return <-result
 	}
+	started := running.Load()
+	if started == nil {
+		return nil
+	}
+	if started.drainAPI != nil {
+		started.drainAPI()
+	}
+	stopNode()
+	return <-result
 }

@@ -28,9 +28,11 @@ type runningNode struct {
 	switcher *upgrade.Switcher
 	// isSuspended is true once the node has a transition that it cannot enter.
 	isSuspended atomic.Bool
-	// agent is nil except on a consensus node, and apiListener except on a gateway.
+	// agent is nil except on a consensus node, and apiListener and drainAPI except on a gateway.
 	agent       *membership.Agent
 	apiListener net.Listener
+	// drainAPI stops the API after it has answered its open requests.
+	drainAPI func()
 	// outages is nil on a worker.
 	outages *outage.Monitor
 }

@@ -102,3 +102,32 @@ func TestCorruptionInAnHTTPHandlerExitsTheProcess(t *testing.T) {
 		t.Errorf("the last log line is %q, expected a JSON error with the checksum mismatch", lastLine)
 	}
 }
+
+func TestAStoppedGatewayAnswersItsOpenRequestsFromTheLoop(t *testing.T) {
+	directory := writeGatewayDirectory(t, t.TempDir())
+	ctx, stopGateway := context.WithCancel(t.Context())
+	defer stopGateway()
+	isListening := func() bool {
+		socket, err := net.Dial("tcp", directory.Config.Listen)
+		return err == nil && socket.Close() == nil
+	}
+	started, result := make(chan struct{}), make(chan error, 1)
+	go func() {
+		result <- Run(ctx, directory, Options{Start: func(env node.Env, _ roles.Config) (roles.Running, error) {
+			env.After(0, func() { close(started) })
+			return roles.Running{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				for stopGateway(); isListening(); {
+					time.Sleep(time.Millisecond)
+				}
+				if _, isAnswered := callOnLoop(request.Context(), env, env.Now); isAnswered {
+					writer.WriteHeader(http.StatusAccepted)
+				}
+			})}, nil
+		}})
+	}()
+	<-started
+	response, err := http.Get("http://" + directory.Config.Listen)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusAccepted, response.StatusCode)
+	require.NoError(t, errors.Join(response.Body.Close(), <-result))
+}

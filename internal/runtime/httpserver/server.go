@@ -41,6 +41,10 @@ type Config struct {
 	Logger                   *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// Drain, once it is closed, makes Serve refuse new connections and return when the open requests are answered, within
+	// drainTimeout. It does not wait for the requests of EndlessPaths.
+	Drain        <-chan struct{}
+	EndlessPaths []string
 }
 
 // Listen opens a listener for Serve with config.
@@ -57,7 +61,7 @@ func Listen(ctx context.Context, address string, config *Config) (net.Listener, 
 	return tcp, nil
 }
 
-// Serve serves on tcp until ctx ends, and closes it.
+// Serve serves on tcp until ctx ends or a drain is complete, and closes it.
 func Serve(ctx context.Context, tcp net.Listener, config Config) error {
 	if err := serveListener(ctx, tcp, config); err != nil {
 		return fmt.Errorf("serve HTTP on %s: %w", tcp.Addr(), err)
@@ -69,8 +73,10 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 	defer tcp.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	draining := &drainingListener{Listener: tcp, ctx: ctx}
+	handler := draining.trackRequests(settleInput(config.TrustedProxies.restoreClientAddress(config.Handler)), config.EndlessPaths)
 	server := &http.Server{
-		Handler: settleInput(config.TrustedProxies.restoreClientAddress(config.Handler)), ConnContext: attachConnection,
+		Handler: handler, ConnContext: attachConnection,
 		Protocols: new(http.Protocols), ErrorLog: log.New(errorLog{config.Logger}, "", 0), DisableGeneralOptionsHandler: true,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
@@ -81,7 +87,7 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(config.ServesHTTP2)
 	server.Protocols.SetUnencryptedHTTP2(config.ServesHTTP2)
-	limited := newLimitedListener(tcp, &config)
+	limited := newLimitedListener(draining, &config)
 	var listener net.Listener = limited
 	if config.CertificateFile != "" {
 		source, err := newCertificateSource(config.CertificateFile, config.KeyFile, config.Logger)
@@ -92,7 +98,15 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 		server.TLSConfig = &tls.Config{GetCertificate: markLastTurn(source.getCertificate), NextProtos: []string{"h2", "http/1.1"}}
 		listener = startHandshakeListener(ctx, limited, server.TLSConfig)
 	}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() {
+		select {
+		case <-config.Drain:
+			draining.drainRequests()
+			cancel()
+		case <-ctx.Done():
+		}
+		_ = server.Close() // It fails only for the listener, which may be closed already.
+	}()
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
 	}
