@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -14,6 +15,9 @@ const (
 	addressQueueCount = 1024
 	// maxWaitersPerSlot handshakes take 0.5 to 1 s. A client gains more from another gateway than from a longer queue.
 	maxWaitersPerSlot = 512
+	// A backlog may be burstFactor times as long for its first maxBurstTime. A pause of the process delivers the
+	// connections of that whole time at once, although the gateway can serve their rate.
+	burstFactor, maxBurstTime = 4, 4 * time.Second
 )
 
 var errQueueFull = errors.New("the queue of TLS handshakes is full")
@@ -26,17 +30,20 @@ type slotQueue struct {
 
 // computeSlots lets one address use every slot, but its further handshakes wait in its own queue.
 //
-// While maxWaiters turns wait, an address queue admits only its equal share of that number, rounded up.
+// While the queue is at its limit, an address queue admits only its equal share of that limit, rounded up.
 // A flood from one address therefore excludes no other.
 type computeSlots struct {
 	seed       maphash.Seed
 	maxWaiters int64
 	shared     slotQueue
 	byAddress  [addressQueueCount]slotQueue
+	// backlogStart is the time from createdAt to the last turn that found at most half of maxWaiters.
+	createdAt    time.Time
+	backlogStart atomic.Int64
 }
 
 func newComputeSlots(slotCount int) *computeSlots {
-	s := &computeSlots{seed: maphash.MakeSeed(), maxWaiters: int64(slotCount) * maxWaitersPerSlot}
+	s := &computeSlots{seed: maphash.MakeSeed(), maxWaiters: int64(slotCount) * maxWaitersPerSlot, createdAt: time.Now()}
 	s.shared.semaphore = make(chan struct{}, slotCount)
 	for index := range s.byAddress {
 		s.byAddress[index].semaphore = make(chan struct{}, slotCount)
@@ -46,15 +53,28 @@ func newComputeSlots(slotCount int) *computeSlots {
 
 func (s *computeSlots) newTurn(ctx context.Context, address netip.Addr) *computeTurn {
 	addressQueue := &s.byAddress[maphash.Comparable(s.seed, address)%addressQueueCount]
-	return &computeTurn{ctx: ctx, maxWaiters: s.maxWaiters, queues: [...]*slotQueue{addressQueue, &s.shared}}
+	return &computeTurn{ctx: ctx, slots: s, queues: [...]*slotQueue{addressQueue, &s.shared}}
+}
+
+// updateLimit returns the limit of the queue, for a new turn that makes it totalCount long. A lasting overload keeps
+// the queue near maxWaiters, and so gets no second burst.
+func (s *computeSlots) updateLimit(totalCount int64) int64 {
+	now := time.Since(s.createdAt)
+	if totalCount <= s.maxWaiters/2 {
+		s.backlogStart.Store(int64(now))
+	}
+	if now-time.Duration(s.backlogStart.Load()) < maxBurstTime {
+		return burstFactor * s.maxWaiters
+	}
+	return s.maxWaiters
 }
 
 // computeTurn is the hold of one handshake on the first heldCount of queues: that of its address, and the shared one.
 type computeTurn struct {
-	ctx        context.Context
-	maxWaiters int64
-	queues     [2]*slotQueue
-	heldCount  int
+	ctx       context.Context
+	slots     *computeSlots
+	queues    [2]*slotQueue
+	heldCount int
 }
 
 // acquireSlots returns errQueueFull at once, or waits for the turn.
@@ -62,7 +82,7 @@ func (t *computeTurn) acquireSlots() error {
 	addressCount, totalCount := t.queues[0].waiterCount.Add(1), t.queues[1].waiterCount.Add(1)
 	defer t.queues[0].waiterCount.Add(-1)
 	defer t.queues[1].waiterCount.Add(-1)
-	if totalCount > t.maxWaiters && (addressCount-1)*addressQueueCount >= t.maxWaiters {
+	if limit := t.slots.updateLimit(totalCount); totalCount > limit && (addressCount-1)*addressQueueCount >= limit {
 		return errQueueFull
 	}
 	for ; t.heldCount < len(t.queues); t.heldCount++ {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -78,6 +79,16 @@ func TestAHandshakeFinishesWithoutASecondTurn(t *testing.T) {
 	})
 }
 
+// countRefusals queues turnCount turns of address, which wait until ctx ends.
+func countRefusals(ctx context.Context, slots *computeSlots, address netip.Addr, turnCount int) int {
+	errs := make(chan error, turnCount)
+	for range turnCount {
+		go func() { errs <- slots.newTurn(ctx, address).acquireSlots() }()
+		synctest.Wait()
+	}
+	return len(errs)
+}
+
 func TestAFullQueueRefusesOnlyAddressesAboveTheirShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -85,21 +96,30 @@ func TestAFullQueueRefusesOnlyAddressesAboveTheirShare(t *testing.T) {
 		slots, floodAddress := newComputeSlots(1), netip.MustParseAddr("192.0.2.1")
 		playerAddress := findAddressInOtherQueue(slots, floodAddress)
 		require.NoError(t, slots.newTurn(ctx, floodAddress).acquireSlots())
-		countRefusals := func(address netip.Addr, turnCount int) int {
-			errs := make(chan error, turnCount)
-			for range turnCount {
-				go func() { errs <- slots.newTurn(ctx, address).acquireSlots() }()
-				synctest.Wait()
-			}
-			return len(errs)
-		}
-		require.Equal(t, 0, countRefusals(floodAddress, maxWaitersPerSlot))
-		require.Equal(t, 5, countRefusals(floodAddress, 5))
-		require.Equal(t, 0, countRefusals(playerAddress, 1))
-		require.Equal(t, 1, countRefusals(playerAddress, 1))
+		require.Equal(t, 0, countRefusals(ctx, slots, floodAddress, maxWaitersPerSlot))
+		time.Sleep(maxBurstTime)
+		require.Equal(t, 5, countRefusals(ctx, slots, floodAddress, 5))
+		require.Equal(t, 0, countRefusals(ctx, slots, playerAddress, 1))
+		require.Equal(t, 1, countRefusals(ctx, slots, playerAddress, 1))
 		cancel()
 		synctest.Wait()
 		require.Zero(t, slots.shared.waiterCount.Load())
+	})
+}
+
+func TestEachBurstAfterAPauseIsQueuedWithinItsBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots, burstAddress := newComputeSlots(1), netip.MustParseAddr("192.0.2.1")
+		playerAddress := findAddressInOtherQueue(slots, burstAddress)
+		require.NoError(t, slots.newTurn(t.Context(), burstAddress).acquireSlots())
+		for range 2 {
+			time.Sleep(2 * maxBurstTime)
+			ctx, cancel := context.WithCancel(t.Context())
+			require.Equal(t, 0, countRefusals(ctx, slots, burstAddress, burstFactor*maxWaitersPerSlot))
+			require.Equal(t, 5, countRefusals(ctx, slots, burstAddress, 5))
+			require.Equal(t, 0, countRefusals(ctx, slots, playerAddress, 1))
+			cancel()
+		}
 	})
 }
 
