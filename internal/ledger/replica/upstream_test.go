@@ -233,3 +233,20 @@ func TestUpstreamCannotVouchForCopies(t *testing.T) {
 	require.False(t, g.isDirect())
 	require.ErrorIs(t, g.replica.CheckCopies(), ErrFewCopies)
 }
+
+func TestPausedFollowerKeepsItsUpstream(t *testing.T) {
+	t.Parallel()
+	n := newFollowerNetwork(t, Config{})
+	n.addGateway(0)
+	paused := n.addFollower(1, 0)
+	n.sealEmptyBlocks(4 * time.Second)
+	hasLeftUpstream := false
+	n.world.AddObserver(func(_, _ peer.ID, _ node.Message) { hasLeftUpstream = hasLeftUpstream || paused.isDirect() })
+	n.world.RunFor(150 * time.Millisecond) // No probe or announcement is in flight then.
+	paused.Pause()
+	n.sealEmptyBlocks(2 * time.Second)
+	paused.Resume()
+	n.sealEmptyBlocks(2 * time.Second)
+	n.waitUntilCurrent(&paused.replica.core)
+	require.False(t, hasLeftUpstream)
+}

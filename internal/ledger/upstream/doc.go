@@ -9,8 +9,8 @@
 //	probe         follower to upstream  four times a second
 //	announcement  upstream to follower  the path from the upstream to the members, which is empty while it is not current
 //
-// A Set uses the two upstreams with the shortest paths, and the members while it has none. It drops an upstream that is silent for
-// silenceTimeout, or whose path contains the follower. In a cycle only the gateway with the lowest ID does that, so
+// A Set uses the two upstreams with the shortest paths, and the members while it has none. It drops an upstream that leaves the probes
+// of a second unanswered, or whose path contains the follower. In a cycle only the gateway with the lowest ID does that, so
 // one of them follows the members and the others keep their upstreams.
 //
 // An announcement proves nothing, so the Set also watches the result. If seals stop or are old, it asks one random consensus node

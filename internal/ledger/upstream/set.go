@@ -17,7 +17,8 @@ const (
 	// maxActiveCount upstreams are used at once, so that the failure of one delays no seal.
 	maxActiveCount = 2
 	probeInterval  = 250 * time.Millisecond
-	silenceTimeout = 4 * probeInterval
+	// An upstream is silent after maxUnansweredCount probes. A timeout would also count a pause of this process.
+	maxUnansweredCount = 4
 	// roundTripStep is the difference in round trip within which followers spread at random.
 	roundTripStep = 20 * time.Millisecond
 	// An upstream that has withheld or delayed data is ejected for this long.
@@ -27,9 +28,9 @@ const (
 // candidate is a configured upstream.
 type candidate struct {
 	id peer.ID
-	// path is that of its last announcement, at announcedAt.
-	path        []uint64
-	announcedAt time.Time
+	// path is that of its last announcement, since which it has got unansweredCount probes.
+	path            []uint64
+	unansweredCount int
 }
 
 // Set chooses among a gateway's upstreams and the members. It outlives epochs, and may be used only from the loop.
@@ -54,7 +55,7 @@ func NewSet(env node.Env, ids []peer.ID) *Set {
 		ejections: selector.New(selector.Config[peer.ID]{MinEjection: minEjection, MaxEjection: maxEjection}),
 	}
 	for _, index := range env.Random().Perm(len(ids)) {
-		s.candidates = append(s.candidates, &candidate{id: ids[index], path: []uint64{0}, announcedAt: env.Now()})
+		s.candidates = append(s.candidates, &candidate{id: ids[index], path: []uint64{0}})
 	}
 	s.active = s.selectActive()
 	return s
@@ -65,7 +66,7 @@ func NewSet(env node.Env, ids []peer.ID) *Set {
 func (s *Set) FollowEpoch(env node.Env, committee *protocol.Committee, getProgress func() Progress, onChange func()) {
 	s.env, s.onChange = env, onChange
 	for _, c := range s.candidates {
-		c.announcedAt = env.Now().Add(silenceTimeout)
+		c.unansweredCount = -maxUnansweredCount
 	}
 	node.Handle(env, func(sender peer.ID, _ *probe) {
 		reply := &announcement{}
@@ -81,6 +82,9 @@ func (s *Set) FollowEpoch(env node.Env, committee *protocol.Committee, getProgre
 	node.Handle(env, s.handleAnnouncement, peer.Gateway)
 	sendProbes := func() {
 		env.Send(&probe{}, s.ListConfigured()...)
+		for _, c := range s.candidates {
+			c.unansweredCount++
+		}
 		s.updateActive()
 	}
 	env.Connect(s.ListConfigured()...)
@@ -132,14 +136,13 @@ func (s *Set) cutPath(c *candidate) []uint64 {
 
 func (s *Set) handleAnnouncement(sender peer.ID, message *announcement) {
 	if index := slices.Index(s.ListConfigured(), sender); index >= 0 {
-		s.candidates[index].path, s.candidates[index].announcedAt = message.Path, s.env.Now()
+		s.candidates[index].path, s.candidates[index].unansweredCount = message.Path, 0
 		s.updateActive()
 	}
 }
 
 func (s *Set) isAvailable(c *candidate) bool {
-	now := s.env.Now()
-	return len(c.path) > 0 && len(c.path) < maxPathLength && now.Sub(c.announcedAt).Abs() <= silenceTimeout && !s.ejections.IsEjected(now, c.id)
+	return len(c.path) > 0 && len(c.path) < maxPathLength && c.unansweredCount <= maxUnansweredCount && !s.ejections.IsEjected(s.env.Now(), c.id)
 }
 
 // selectActive ranks the upstreams by the length of their paths and then by distance. Among equals, it keeps those in use.
