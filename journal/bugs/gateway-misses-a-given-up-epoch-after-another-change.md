@@ -1,6 +1,6 @@
 # A gateway misses a given-up epoch once the network has made another change
 
-**Status:** Open. No fix was tried, for lack of time. Release 832d8504 has it too.
+Release 832d8504 has this bug too.
 
 **Found by:** A model tester, with real processes.
 
@@ -11,7 +11,20 @@ proved a payment that the ledger did not have. It exited only when the network r
 With an equal number, `abandonFork` resets the tip to the gateway's own first block of the epoch, so `checkOwnChain` never sees the network's lower and later tip.
 With a higher number, `ApplyTransition` rejects the real transition, whose height is not above the gateway's base height.
 
-**Proposed fix:** In `queryConsensusEpochs`, a stale gateway also requests each transition that it has saved, and compares the answers with `IsSameAs`, as `compareRetained` does.
-It exits with `another ledger with this genesis` once more than f members of one role have another one. The existing messages suffice.
+**Fix:** One check, `givenUpCheck`, now covers every role and every epoch of the network. A node asks consensus nodes for the transition into its epoch when it starts, and every 10 s while it knows no recent block.
+A consensus node *diverges* if that transition, or its tip in an earlier epoch, is later than the end of that epoch in the node's ledger. The node exits once more than f diverge. It keeps asking about the
+epoch in which it started until one node confirms it, so a [real transition that verifies in the given-up epoch](real-epoch-saved-after-a-given-up-one.md) hides nothing. No peer message has changed.
+Consensus nodes now answer each other's `Subscribe` with a status. Those of 832d8504 drop it, so a consensus node learns only of their transitions.
 
-**Test:** `TestGatewayInAGivenUpEpochFailsAfterAnotherChange`, an expected failure, with both variants. It runs the supervisor with an empty role, so a fix in the follower would need its own test.
+**Rejected, by reasoning:**
+
+- Exiting if more than f members of any role have *another* transition, as first proposed. Collectors that return with the given-up epoch, or one such consensus node and f liars, would then stop correct nodes. Times give the conflict a direction.
+- Asking all consensus nodes. A halt makes all 900 nodes stale, and a transition has up to 512 kB. A round asks 1 node, or 4 from an executor or a gateway, and 3 more after each that diverges.
+
+**Not covered:** A node does not exit if at most f of its epoch's consensus nodes run in the network, or if its epoch is a clone's that began after the network's.
+A gateway answers for the round trips that the check takes, with `/servingz` at 503.
+
+**Test:** `TestNodesWithDataOfAGivenUpEpochExit` with real processes, `TestGatewayInAGivenUpEpochFailsAfterAnotherChange`, `TestMemberInAGivenUpEpochFails`,
+`TestNodeFailsOnlyIfMoreThanFNodesHaveALaterTransition` and `TestNodeFailsAlthoughALaterTransitionFitsItsGivenUpEpoch`.
+
+**Cost:** After the first change of epoch, each start fetches one transition from 1 or 4 consensus nodes, and so does every 10 s of a halt.

@@ -9,7 +9,7 @@
 **Fix:** Every 10 s, a gateway that has verified no recent block asks the consensus nodes for their epochs, and those of an earlier one for their tips. It exits with `another ledger with this genesis`
 once more than f have a tip that leaves that epoch open at a later time than its end in the gateway's ledger. Late and restored nodes have no such tip, so the gateway remains a witness for a start that waits. No peer message has changed.
 
-**Not covered:** A member with data of such an epoch still does not exit (`TestMemberInAGivenUpEpochFails`). Neither does a gateway if at most f of its epoch's consensus nodes belong to the earlier one.
+**Not covered:** Members, and a network that has made another change. [A later fix](gateway-misses-a-given-up-epoch-after-another-change.md) covers both, and asks fewer nodes.
 
 **Test:** `TestGatewayFailsOnlyIfMoreThanFNodesContinueAnEndedEpoch`.
 

@@ -30,7 +30,7 @@ func newFeed(env node.Env, committee *protocol.Committee, getStatus func() *prot
 	f := &feed{env: env, committee: committee, getStatus: getStatus}
 	f.subscriptions = node.NewLeases[protocol.Subscribe](env, protocol.SubscriptionLease, maxGatewaySubscribers)
 	f.combinedSealSubscriptions = node.NewLeases[struct{}](env, protocol.SubscriptionLease, maxGatewaySubscribers)
-	node.Handle(env, f.handleSubscribe, peer.Collector, peer.Executor, peer.Verifier, peer.Gateway)
+	node.Handle(env, f.handleSubscribe, peer.Collector, peer.Consensus, peer.Executor, peer.Verifier, peer.Gateway)
 	return f
 }
 

@@ -54,14 +54,10 @@ type confirmation struct {
 	// isQueried and isFollowed hold the unanswered queries of searchHolders.
 	isQueried  map[queryTarget]bool
 	isFollowed map[peer.ID]bool
-	// divergedNodes holds the consensus nodes whose chain contradicts the start of the epoch.
-	divergedNodes map[peer.ID]bool
 }
 
 func newConfirmation() *confirmation {
-	return &confirmation{
-		claims: map[peer.ID]protocol.Hash{}, isQueried: map[queryTarget]bool{}, isFollowed: map[peer.ID]bool{}, divergedNodes: map[peer.ID]bool{},
-	}
+	return &confirmation{claims: map[peer.ID]protocol.Hash{}, isQueried: map[queryTarget]bool{}, isFollowed: map[peer.ID]bool{}}
 }
 
 // recordClaim reports whether resultID replaces another claim of sender.

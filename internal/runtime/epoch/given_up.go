@@ -5,44 +5,111 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
 )
 
-// A role compares its chain only with that of its own epoch. A gateway in an epoch that was given up hears no such chain, and would
-// keep proving its heights. It therefore asks the consensus nodes for their epochs, and those of an earlier one for their tips.
+// followUpCount is the number of consensus nodes that are asked after each one that diverges. Faulty nodes diverge once each.
+const followUpCount = 3
 
-// isStaleGateway reports whether the node is a gateway that runs after a change of epoch, and has verified no recent block.
-func (s *Supervisor) isStaleGateway() bool {
-	return s.env.Self().Role == peer.Gateway && s.isRunning && s.Committee.Epoch > 0 && s.IsCurrent != nil && !s.IsCurrent()
+// givenUpCheck fails a node that has data of an epoch that was given up. A role compares its chain only with that of its own epoch,
+// and takes the first block for granted, so it would keep proving the given-up heights.
+//
+// Heights are given up before others replace them. A consensus node therefore diverges if its ledger has an epoch open at a later time than
+// that epoch's end in this node's ledger. Its transition shows that, or its tip if it is still in that epoch. No late or restored node
+// diverges, nor one that has itself kept a given-up epoch. Nothing is verified, because one of more than f diverged nodes is honest.
+type givenUpCheck struct {
+	// epoch is that in which the node started, or found itself stale. A later transition of the network can verify in a given-up
+	// epoch, so the latest one would not tell.
+	epoch uint64
+	// isConfirmed is true once a consensus node has had the same transition into epoch.
+	isConfirmed bool
+	// isAsked holds the nodes of the latest round, whose answers alone count.
+	isAsked, hasDiverged map[peer.ID]bool
 }
 
-// queryConsensusEpochs sends a request that a consensus node in an earlier epoch answers with its own.
-func (s *Supervisor) queryConsensusEpochs() {
-	if s.isStaleGateway() {
-		members := s.sampleMembers(peer.Consensus, func(id peer.ID) bool { return s.confirmation.divergedNodes[id] })
-		s.sendLimited(&transitionRequest{Epoch: s.Committee.Epoch}, s.Committee.Epoch, members...)
+// startGivenUpCheck must be called when a role has started. Only the first call has an effect.
+func (s *Supervisor) startGivenUpCheck() {
+	if s.givenUp.isAsked == nil {
+		s.givenUp = givenUpCheck{epoch: s.Committee.Epoch, isAsked: map[peer.ID]bool{}, hasDiverged: map[peer.ID]bool{}}
+		s.addRoute(node.Route{
+			Spec: new(protocol.ChainStatus).Spec(), Senders: []peer.Role{peer.Consensus}, New: func() node.Message { return &protocol.ChainStatus{} },
+		})
+		s.startGivenUpRound()
+		node.Repeat(s.env, silenceTimeout, s.startGivenUpRound)
+	}
+}
+
+// isStale reports whether the running role knows no recent block.
+func (s *Supervisor) isStale() bool {
+	if s.env.Self().Role == peer.Gateway || s.GetOpenTimeMs == nil {
+		return s.IsCurrent != nil && !s.IsCurrent()
+	}
+	return s.GetOpenTimeMs() < uint64(s.env.Now().Add(-silenceTimeout).UnixMilli())
+}
+
+// startGivenUpRound asks few nodes, because a halt makes all nodes stale, and a transition can be large.
+func (s *Supervisor) startGivenUpRound() {
+	c := &s.givenUp
+	if clear(c.isAsked); !s.isRunning {
+		return
+	}
+	if (c.isConfirmed || c.epoch == 0) && s.isStale() {
+		c.epoch, c.isConfirmed = s.Committee.Epoch, false
+	}
+	switch {
+	case c.isConfirmed || c.epoch == 0:
+	case s.env.Self().Role.HasState():
+		s.queryConsensusNodes(1 + followUpCount)
+	default:
+		s.queryConsensusNodes(1)
+	}
+}
+
+// queryConsensusNodes requests the transition into givenUp.epoch from nodeCount further nodes. It also reveals the node's epoch,
+// which a node in an earlier one answers with its own.
+func (s *Supervisor) queryConsensusNodes(nodeCount int) {
+	c := &s.givenUp
+	members := s.sampleMembers(peer.Consensus, func(id peer.ID) bool { return c.isAsked[id] || c.hasDiverged[id] || id == s.env.Self() })
+	members = members[:min(len(members), nodeCount)]
+	for _, id := range members {
+		c.isAsked[id] = true
+	}
+	for _, epoch := range []uint64{c.epoch - 1, s.Committee.Epoch} {
+		s.sendLimited(&transitionRequest{Epoch: epoch}, epoch, members...)
 	}
 }
 
 // requestEarlierStatus asks sender, which is in epoch, for one ChainStatus.
 func (s *Supervisor) requestEarlierStatus(sender peer.ID, epoch uint64) {
-	if sender.Role == peer.Consensus && epoch < s.Committee.Epoch && s.isStaleGateway() {
+	if s.givenUp.isAsked[sender] && epoch < s.Committee.Epoch {
 		s.sendLimited(&Envelope{Message: &protocol.Subscribe{}, Epoch: epoch}, epoch, sender)
 	}
 }
 
-// checkEarlierStatus fails the node once more than f consensus nodes have continued an earlier epoch beyond its end in the node's
-// ledger. A late or restored node has no such tip. The status needs no verification, because one of those nodes is honest.
 func (s *Supervisor) checkEarlierStatus(sender peer.ID, envelope *Envelope) {
-	status, isStatus := envelope.Message.(*protocol.ChainStatus)
-	if !isStatus || sender.Role != peer.Consensus || envelope.Epoch >= s.Committee.Epoch || !s.isStaleGateway() {
+	if status, isStatus := envelope.Message.(*protocol.ChainStatus); isStatus {
+		s.checkOpenTime(sender, envelope.Epoch, status.Tip.GetOpenTimeMs())
+	}
+}
+
+func (s *Supervisor) checkEarlierTransition(sender peer.ID, notice *transitionNotice) {
+	if c := &s.givenUp; c.isAsked[sender] && notice.Epoch == c.epoch-1 {
+		c.isConfirmed = c.isConfirmed || notice.Transition.IsSameAs(s.Committee.FindByEpoch(c.epoch).Transition)
+		s.checkOpenTime(sender, notice.Epoch, getLastResult(&notice.Transition).TimeMs)
+	}
+}
+
+// checkOpenTime handles the claim that the ledger of sender has a block of epoch with timeMs.
+func (s *Supervisor) checkOpenTime(sender peer.ID, epoch, timeMs uint64) {
+	c := &s.givenUp
+	if !c.isAsked[sender] || c.hasDiverged[sender] || epoch >= s.Committee.Epoch ||
+		timeMs <= getLastResult(s.Committee.FindByEpoch(epoch+1).Transition).TimeMs {
 		return
 	}
-	last := getLastResult(s.Committee.FindByEpoch(envelope.Epoch + 1).Transition)
-	if status.Tip.GetOpenTimeMs() <= last.TimeMs {
+	if c.hasDiverged[sender] = true; !s.hasHonestMember(c.hasDiverged) {
+		s.queryConsensusNodes(followUpCount)
 		return
 	}
-	if s.confirmation.divergedNodes[sender] = true; s.hasHonestMember(s.confirmation.divergedNodes) {
-		s.env.Fail(fmt.Errorf("the node's epoch %d is of another ledger with this genesis: empty its data directory: "+
-			"more than f consensus nodes have continued an epoch that the node has left", s.Committee.Epoch))
-	}
+	s.env.Fail(fmt.Errorf("the node's epoch %d is of another ledger with this genesis: empty its data directory: "+
+		"more than f consensus nodes have continued an epoch that the node has left", epoch+1))
 }

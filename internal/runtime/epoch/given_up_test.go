@@ -1,7 +1,7 @@
 package epoch
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +11,6 @@ import (
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -68,13 +67,11 @@ func TestGatewayFailsOnlyIfMoreThanFNodesContinueAnEndedEpoch(t *testing.T) {
 }
 
 func TestMemberInAGivenUpEpochFails(t *testing.T) {
-	var checkErr error
-	if err := runAheadOfNetwork(t, peer.Executor, 0, [4]protocol.BlockHeader{continuedTip, continuedTip, continuedTip, continuedTip}); err == nil {
-		checkErr = errors.New("an executor keeps running in an epoch that all consensus nodes contradict")
-	} else {
-		require.ErrorContains(t, err, "another ledger with this genesis")
+	for _, role := range []peer.Role{peer.Collector, peer.Executor, peer.Verifier} {
+		err := runAheadOfNetwork(t, role, 0, [4]protocol.BlockHeader{continuedTip, continuedTip, continuedTip, continuedTip})
+		require.ErrorContains(t, err, "another ledger with this genesis", role)
+		require.NoError(t, runAheadOfNetwork(t, role, 0, [4]protocol.BlockHeader{continuedTip, lateTip, lateTip, lateTip}), role)
 	}
-	knownissue.ExpectFailure(t, checkErr)
 }
 
 // endEpochAt returns the epoch after committee, whose last block has height and timeMs.
@@ -111,13 +108,84 @@ func TestGatewayInAGivenUpEpochFailsAfterAnotherChange(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, runStaleGateway(t, second, current), "a gateway of the members' ledger")
-			var checkErr error
-			if err := runStaleGateway(t, givenUp, current); err == nil {
-				checkErr = errors.New("a gateway keeps running in epoch 1, although the members have another transition into it")
-			} else {
-				require.ErrorContains(t, err, "another ledger with this genesis")
-			}
-			knownissue.ExpectFailure(t, checkErr)
+			require.ErrorContains(t, runStaleGateway(t, givenUp, current), "another ledger with this genesis")
 		})
+	}
+}
+
+// The members' transition into epoch 2 verifies in the given-up epoch 1, and the role then has recent blocks.
+func TestNodeFailsAlthoughALaterTransitionFitsItsGivenUpEpoch(t *testing.T) {
+	first := makeFirstEpoch(t)
+	givenUp, third := endEpochAt(t, first, 100, endTimeMs), endEpochAt(t, endEpochAt(t, first, 10, endTimeMs+1), 200, endTimeMs+2)
+	world := simulation.NewWorld(1, simulation.Options{})
+	startNode(t, world, executorID, verifierID, third)
+	verifier := startNode(t, world, verifierID, executorID, givenUp)
+	world.RunFor(time.Minute)
+	require.NoError(t, world.Err())
+	require.Equal(t, third.Epoch, verifier.Committee.Epoch)
+	startNode(t, world, consensusID, executorID, third)
+	world.RunFor(time.Minute)
+	require.ErrorContains(t, world.Err(), "epoch 1 is of another ledger with this genesis")
+}
+
+// runAmongTransitions returns the failure of a stale node of role in epoch 1, which began at endTimeMs, or nil.
+// The consensus nodes have transitions with timesMs, or are in epoch 0 with a late tip for a time of 0.
+func runAmongTransitions(t *testing.T, seed uint64, role peer.Role, timesMs []uint64) error {
+	largeGenesis, keys := devkeys.Deal(protocol.Hash{}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: len(timesMs), Executors: 1, Verifiers: 1})
+	first, err := protocol.NewCommittee(largeGenesis)
+	require.NoError(t, err)
+	world, subject := simulation.NewWorld(seed, simulation.Options{}), peer.ID{Role: role}
+	world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		// The transitions have no signatures, so only the subject gets them.
+		_, isNotice := message.(*transitionNotice)
+		return !isNotice || to == subject
+	})
+	addNode := func(id peer.ID, timeMs uint64) {
+		config := Config{Committee: first, Host: &testNode{}, IsCurrent: func() bool { return id != subject }}
+		if timeMs > 0 {
+			next := *first
+			next.Epoch, next.Previous, next.Transition = 1, first, makeTransition(makeFirstEpoch(t), nil)
+			getLastResult(next.Transition).TimeMs, config.Committee = timeMs, &next
+		}
+		if id.Role != peer.Gateway {
+			config.NodeKey = keys[id].NodeKey.Public()
+		}
+		config.StartRole = func(env node.Env, _ *protocol.Committee, _ protocol.Identity) error {
+			node.Handle(env, func(sender peer.ID, _ *protocol.Subscribe) { env.Send(&protocol.ChainStatus{Tip: lateTip}, sender) }, role)
+			return nil
+		}
+		world.AddNode(id, func(env node.Env) error {
+			s := NewSupervisor(env, config)
+			if id != subject {
+				// The other nodes only answer.
+				s.givenUp.isAsked = map[peer.ID]bool{}
+			}
+			return s.Start()
+		})
+	}
+	for index, timeMs := range timesMs {
+		if id := (peer.ID{Role: peer.Consensus, Index: index}); id != subject {
+			addNode(id, timeMs)
+		}
+	}
+	addNode(subject, endTimeMs)
+	world.RunFor(time.Minute)
+	return world.Err()
+}
+
+func TestNodeFailsOnlyIfMoreThanFNodesHaveALaterTransition(t *testing.T) {
+	const faultBound = 5
+	makeTimes := func(otherTimeMs uint64, laterCount int) []uint64 {
+		return slices.Concat(slices.Repeat([]uint64{otherTimeMs}, 3*faultBound+1-laterCount), slices.Repeat([]uint64{endTimeMs + 1}, laterCount))
+	}
+	for _, role := range []peer.Role{peer.Collector, peer.Consensus, peer.Executor, peer.Verifier, peer.Gateway} {
+		for seed := range uint64(3) {
+			for name, otherTimeMs := range map[string]uint64{"the same epoch": endTimeMs, "no epoch": 0, "a given-up epoch": endTimeMs - 1} {
+				err := runAmongTransitions(t, seed, role, makeTimes(otherTimeMs, faultBound))
+				require.NoError(t, err, "%s, seed %d: f nodes lie, and the others have %s", role, seed, name)
+			}
+			err := runAmongTransitions(t, seed, role, makeTimes(endTimeMs, 3*faultBound))
+			require.ErrorContains(t, err, "another ledger with this genesis", "%s, seed %d", role, seed)
+		}
 	}
 }

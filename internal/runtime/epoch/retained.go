@@ -20,18 +20,22 @@ type RetainedEpochs interface {
 type retainedCheck struct {
 	RetainedEpochs
 	epoch uint64
-	// holders have the same transition into epoch, and earlierNodes are consensus nodes that have not reached epoch.
-	holders, earlierNodes map[peer.ID]bool
-	// conflicts maps an epoch to the members that have another transition from it.
-	conflicts  map[uint64]map[peer.ID]bool
-	queryCount int
+	// confirmedEpoch is that up to which each transition has an honest holder. A later transition of the members can verify in a
+	// given-up epoch, so one does not confirm those before it.
+	confirmedEpoch uint64
+	// holders and conflicts map an epoch to the members that have the same transition from it, or another one.
+	holders, conflicts map[uint64]map[peer.ID]bool
+	// earlierNodes are consensus nodes that have not reached epoch.
+	earlierNodes map[peer.ID]bool
+	// queryCount counts the queries since confirmedEpoch has risen, and roleQueryCount is its highest value.
+	queryCount, roleQueryCount int
 }
 
 func (s *Supervisor) startRetainedCheck(epoch uint64, epochs RetainedEpochs) {
 	if s.retained = nil; epoch > 0 {
 		s.retained = &retainedCheck{
 			RetainedEpochs: epochs, epoch: epoch,
-			holders: map[peer.ID]bool{}, earlierNodes: map[peer.ID]bool{}, conflicts: map[uint64]map[peer.ID]bool{},
+			holders: map[uint64]map[peer.ID]bool{}, conflicts: map[uint64]map[peer.ID]bool{}, earlierNodes: map[peer.ID]bool{},
 		}
 		s.queryRetained(s.retained)
 	}
@@ -46,17 +50,21 @@ func (s *Supervisor) checkRetained() error {
 		"if that epoch was given up or is a clone's, stop this node and delete its directory epochs", s.retained.epoch)
 }
 
-// queryRetained requests the last retained transition and a random one, because the members may have fewer epochs. It also reveals
-// the node's epoch, to which a node in an earlier one answers with a request.
+// queryRetained requests the first unconfirmed transitions. It also reveals the node's epoch, to which a node in an earlier one
+// answers with a request.
 func (s *Supervisor) queryRetained(r *retainedCheck) {
 	if r != s.retained || s.suspensionErr != nil {
 		return
 	}
-	for _, role := range s.listQueriedRoles(r.queryCount + 1) {
-		members := s.sampleMembers(role, func(id peer.ID) bool { return r.holders[id] })
-		for _, epoch := range []uint64{r.epoch - 1, s.env.Random().Uint64N(r.epoch), s.Committee.Epoch} {
+	r.roleQueryCount = max(r.roleQueryCount, r.queryCount)
+	// The last transition is requested until the confirmation is saved, which another write can prevent.
+	firstEpoch := min(r.confirmedEpoch, r.epoch-1)
+	for _, role := range s.listQueriedRoles(r.roleQueryCount + 1) {
+		members := s.sampleMembers(role, func(id peer.ID) bool { return r.holders[r.confirmedEpoch][id] })
+		for epoch := firstEpoch; epoch < min(firstEpoch+maxPeerSends-1, r.epoch); epoch++ {
 			s.sendLimited(&transitionRequest{Epoch: epoch}, epoch, members...)
 		}
+		s.sendLimited(&transitionRequest{Epoch: s.Committee.Epoch}, s.Committee.Epoch, members...)
 	}
 	s.env.After(backoff.ComputeDelay(repeatInterval, r.queryCount, pollInterval), func() { s.queryRetained(r) })
 	r.queryCount++
@@ -69,17 +77,25 @@ func (s *Supervisor) compareRetained(sender peer.ID, notice *transitionNotice) {
 		return
 	}
 	if !notice.Transition.IsSameAs(s.Committee.FindByEpoch(notice.Epoch + 1).Transition) {
-		if r.conflicts[notice.Epoch] == nil {
-			r.conflicts[notice.Epoch] = map[peer.ID]bool{}
-		}
-		if r.conflicts[notice.Epoch][sender] = true; s.hasHonestMember(r.conflicts[notice.Epoch]) {
+		if addMember(r.conflicts, notice.Epoch, sender); s.hasHonestMember(r.conflicts[notice.Epoch]) {
 			s.discardEpochsAfter(notice.Epoch)
 		}
-	} else if notice.Epoch == r.epoch-1 {
-		if r.holders[sender] = true; s.hasHonestMember(r.holders) {
-			s.updateRetained(r.ConfirmEpochs, func() { s.retained = nil })
-		}
+		return
 	}
+	addMember(r.holders, notice.Epoch, sender)
+	for s.hasHonestMember(r.holders[r.confirmedEpoch]) {
+		r.confirmedEpoch, r.queryCount = r.confirmedEpoch+1, 0
+	}
+	if r.confirmedEpoch == r.epoch {
+		s.updateRetained(r.ConfirmEpochs, func() { s.retained = nil })
+	}
+}
+
+func addMember(membersByEpoch map[uint64]map[peer.ID]bool, epoch uint64, id peer.ID) {
+	if membersByEpoch[epoch] == nil {
+		membersByEpoch[epoch] = map[peer.ID]bool{}
+	}
+	membersByEpoch[epoch][id] = true
 }
 
 // recordPeerEpoch makes a gateway drop an epoch that the consensus nodes lack. A member keeps it, as evidence of a later seal (I18).

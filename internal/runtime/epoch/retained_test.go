@@ -1,7 +1,6 @@
 package epoch
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -97,7 +95,6 @@ func TestEmptiedGatewayDiscardsAGivenUpEpochBeforeAMatchingOne(t *testing.T) {
 	// The gateway has saved the members' transition into epoch 2 after a given-up one into epoch 1.
 	saved := *third
 	saved.Previous = endEpochDifferently(t, first)
-	var checkErr error
 	// The seed selects the queried epochs and the order of the answers.
 	for seed := range uint64(8) {
 		world := simulation.NewWorld(seed, simulation.Options{})
@@ -108,12 +105,30 @@ func TestEmptiedGatewayDiscardsAGivenUpEpochBeforeAMatchingOne(t *testing.T) {
 		require.NoError(t, gateway.CheckRunning())
 		require.Equal(t, third.Epoch, gateway.Committee.Epoch)
 		for _, committee := range gateway.started {
-			if committee.FindCommonEpoch(third) != committee.Epoch {
-				checkErr = fmt.Errorf("seed %d: the gateway started in epoch %d with a given-up transition into epoch 1", seed, committee.Epoch)
-			}
+			require.Equal(t, committee.Epoch, committee.FindCommonEpoch(third), "seed %d", seed)
 		}
 	}
-	knownissue.ExpectFailure(t, checkErr)
+}
+
+func TestEmptiedNodeComparesEachOfManyEpochs(t *testing.T) {
+	const epochCount, givenUpEpoch = 40, 29
+	current := makeFirstEpoch(t)
+	for range epochCount {
+		current = endEpoch(t, current)
+	}
+	mixed := endEpochDifferently(t, current.FindByEpoch(givenUpEpoch-1))
+	for mixed.Epoch < epochCount {
+		next := *current.FindByEpoch(mixed.Epoch + 1)
+		next.Previous, mixed = mixed, &next
+	}
+	for saved, keptEpoch := range map[*protocol.Committee]uint64{current: epochCount, mixed: givenUpEpoch - 1} {
+		world := simulation.NewWorld(1, simulation.Options{})
+		startNode(t, world, executorID, consensusID, current)
+		n := startEmptiedNode(world, verifierID, saved)
+		require.True(t, world.RunUntil(func() bool { return n.CheckRunning() == nil && n.Committee.Epoch == epochCount }, 15*time.Second))
+		require.Equal(t, keptEpoch, n.savedEpoch)
+		require.EqualValues(t, epochCount, n.Committee.FindCommonEpoch(current))
+	}
 }
 
 func TestEmptiedGatewayDiscardsEpochsThatConsensusNodesLack(t *testing.T) {

@@ -19,6 +19,7 @@
 //
 // Epochs that have outlived the node's data may be those of another ledger. The role starts only when more than f members of one role
 // have the same transitions, and the node discards those for which as many have others. Meanwhile it shows them only to consensus nodes.
+// A node that has data of a given-up epoch fails, once more than f consensus nodes show that they have replaced it (givenUpCheck).
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported. It keeps
@@ -111,6 +112,7 @@ type Supervisor struct {
 	confirmation *confirmation
 	// retained is nil once the saved epochs are known to be this ledger's.
 	retained *retainedCheck
+	givenUp  givenUpCheck
 
 	epochGauge, rulesGauge prometheus.Gauge
 }
@@ -175,9 +177,8 @@ func (s *Supervisor) Start() error {
 		s.checkSilenceAfter(silenceTimeout)
 		if role := s.env.Self().Role; (role == peer.Consensus || role == peer.Executor) && s.Committee.Epoch > 0 {
 			node.Repeat(s.scope, announceInterval, s.announceEpoch)
-		} else if role == peer.Gateway && s.Committee.Epoch > 0 {
-			node.Repeat(s.scope, silenceTimeout, s.queryConsensusEpochs)
 		}
+		s.startGivenUpCheck()
 		s.deliverBuffered()
 	}
 	return nil
