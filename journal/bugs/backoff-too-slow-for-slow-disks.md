@@ -28,6 +28,6 @@ Median and longest pause in seconds after the onset, in the simulator with 4 nod
 
 **Cost.** None without a timeout.
 
-**Still open.** After the onset of a one-way delay of 10 s, the pause is 216 to 327 s, against 130 to 168 s in 832d8504 (8 seeds). With 20 s it is 432 to 707 s, against 273 to 347 s.
+**A separate cause.** After the onset of a one-way delay of 10 s, the pause is 216 to 327 s, against 130 to 168 s in 832d8504 (8 seeds). With 20 s it is 432 to 707 s, against 273 to 347 s.
 The backoff is not the cause: without its limit the times are the same. Without the [rule against backdated blocks after a pause](pause-permits-backdated-blocks.md), the median
-at 10 s is that of 832d8504. That rule protects block time, so it stays. `consensus.TestOrderingAdaptsToADelayAboveTheBackdatingLimit` is expected to fail.
+at 10 s is that of 832d8504. That entry has the fix.

@@ -11,7 +11,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -77,21 +76,18 @@ func TestTimeoutsAdaptToSlowSyncs(t *testing.T) {
 	}
 }
 
-// Proposals that suddenly take longer than a block may be backdated are refused until f+1 leaders have each sent two. The times are virtual.
+// Proposals that suddenly take longer than a block may be backdated are refused until f+1 leaders have each sent one. The times are virtual.
 func TestOrderingAdaptsToADelayAboveTheBackdatingLimit(t *testing.T) {
 	t.Parallel()
 	const delay, maxPause = 10 * time.Second, 200 * time.Second
-	var checkErr error
-	for seed := uint64(1); seed <= 4 && checkErr == nil; seed++ {
+	for seed := uint64(1); seed <= 4; seed++ {
 		n := newNetwork(t, seed, networkOptions{size: makeSize(4), hasLinkState: true})
 		n.runLoad(loadInterval, 2*time.Second)
 		n.SetNetwork(simulation.Network{Delay: delay, Jitter: delay / 10})
 		n.runLoad(loadInterval, time.Second)
 		n.RunFor(3 * delay)
 		height := n.tipHeight
-		if !n.RunUntil(func() bool { return n.tipHeight > height }, maxPause-3*delay) {
-			checkErr = fmt.Errorf("seed %d: no block is finalized within %s of the start of a delay of %s", seed, maxPause, delay)
-		}
+		require.True(t, n.RunUntil(func() bool { return n.tipHeight > height }, maxPause-3*delay),
+			"seed %d: no block is finalized within %s of the start of a delay of %s", seed, maxPause, delay)
 	}
-	knownissue.ExpectFailure(t, checkErr)
 }

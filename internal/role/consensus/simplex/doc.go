@@ -12,7 +12,8 @@
 //   - It signs Notarize at most once in a view, up to L = lookahead views ahead of its own. The block must be
 //     valid, its parent must be notarized or have the node's own Notarize vote, and every view between the two
 //     must be nullified. The block's time must be at most ClockSkewMs ahead of the node's clock. Block times
-//     increase by at least BlockIntervalMs, and proposalAges rejects a backdated one.
+//     increase by at least BlockIntervalMs, and proposalAges rejects a backdated one. Its bound follows the ages of f+1 leaders'
+//     proposals, so a sudden delay of over 6 s costs f+1 leaders before the argument under Progress applies.
 //   - A block with f+1 Notarize votes is attested: an honest node has verified it. A node fetches such a block if
 //     it has no proposal in that view, and needs none of its batch certificates.
 //   - It signs Finalize for a notarized block whose ancestors it has, and Nullify up to L views ahead, but never both in one view.

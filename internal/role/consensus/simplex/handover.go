@@ -15,7 +15,8 @@ type deferredProposal struct {
 	*Proposal
 	sender int
 	// heldUntil is when all requests that have crossed the proposal have arrived. If they are no quorum, the leader stays.
-	heldUntil time.Time
+	heldUntil  time.Time
+	receivedAt time.Time
 }
 
 // deferProposal keeps proposal if its sender is the leader that this node is replacing or has just replaced, or the requested one.
@@ -30,7 +31,7 @@ func (e *Engine) deferProposal(sender int, proposal *Proposal) (isKept bool) {
 	isKept = !isRepeat && r.cast[Notarize] == nil
 	if isKept {
 		holdTime := e.pacemaker.getHoldTime()
-		r.deferred = append(r.deferred, deferredProposal{proposal, sender, e.env.Now().Add(holdTime)})
+		r.deferred = append(r.deferred, deferredProposal{proposal, sender, e.env.Now().Add(holdTime), e.env.Now()})
 		e.env.After(holdTime, e.advance)
 	}
 	return isKept
@@ -60,7 +61,9 @@ func (e *Engine) adoptDeferredProposals() {
 		if index >= 0 {
 			adopted := r.deferred[index]
 			r.deferred = slices.Delete(r.deferred, index, index+1)
-			e.addProposal(adopted.sender, adopted.Proposal)
+			if e.addProposal(adopted.sender, adopted.Proposal); r.proposal != nil && r.proposal.id == adopted.Block.Header.ComputeID() {
+				r.proposal.receivedAt = adopted.receivedAt
+			}
 		}
 	}
 }

@@ -16,12 +16,15 @@ type pendingProposal struct {
 	proposer     int
 	parentView   protocol.View
 	isOptimistic bool
+	// receivedAt precedes arrivedAt by the time for which the node has deferred the proposal.
+	receivedAt time.Time
 	// attachments is released when the verification starts.
 	attachments                          protocol.Attachments
 	started, isVerified, valid, accepted bool
 }
 
 func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
+	e.proposalAges.recordArrival(sender.Index, proposal.Block.Header.TimeMs, e.env.Now())
 	view := proposal.Block.Header.View
 	if !e.views.isInWindow(view, proposalWindow) {
 		return
@@ -67,7 +70,7 @@ func (e *Engine) addProposal(proposer int, proposal *Proposal) {
 	}
 	trace.Record(e.env, trace.ProposalReceived, header.Height)
 	r.proposal = &pendingProposal{
-		pendingBlock: pending, proposer: proposer, parentView: proposal.ParentView,
+		pendingBlock: pending, proposer: proposer, parentView: proposal.ParentView, receivedAt: pending.arrivedAt,
 		isOptimistic: proposal.IsOptimistic, attachments: proposal.Attachments,
 	}
 }
@@ -131,7 +134,7 @@ func (e *Engine) checkHeader(c *pendingProposal, parent *protocol.BlockHeader, i
 	if isAttested {
 		return nil
 	}
-	return e.proposalAges.checkAge(e.Committee, c.proposer, c.Header.TimeMs, c.arrivedAt)
+	return e.proposalAges.checkAge(c.proposer, c.Header.TimeMs, c.receivedAt)
 }
 
 // voteForProposals votes for each proposal of the lookahead that is valid and justified.

@@ -27,6 +27,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	hasNewClaim := e.elector.recordClaims(sender.Index, message, state.isRejoining)
 	state.view = e.elector.peers[sender.Index].view
 	state.heardAt, state.isRejoining = e.env.Now(), false
+	e.proposalAges.recordVotes(sender.Index, state.heardAt)
 	state.abstainsThroughView, state.sealedHeight = message.AbstainsThroughView, message.SealedHeight
 	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
 	state.voteDelay = time.Duration(message.VoteDelayUs) * time.Microsecond
