@@ -67,6 +67,7 @@ func (n *runningNode) startAPI(ctx context.Context, group *errgroup.Group, addre
 	drainContext, startDrain := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	n.apiListener, config.Drain, n.drainAPI = listener, drainContext.Done(), func() {
+		n.isStopping.Store(true)
 		startDrain()
 		<-stopped
 	}

@@ -34,3 +34,13 @@ func TestUpgradedGatewayWithAPartialIndexHoldsNoClient(t *testing.T) {
 	cancel()
 	require.NoError(t, group.Wait())
 }
+
+func TestAStoppingGatewayIsNotServing(t *testing.T) {
+	var group errgroup.Group
+	n := &runningNode{env: inlineEnv{}}
+	require.NoError(t, n.startAPI(t.Context(), &group, "127.0.0.1:0", httpserver.Config{Handler: http.NotFoundHandler()}))
+	require.NoError(t, n.checkServing(t.Context()))
+	n.drainAPI()
+	require.ErrorContains(t, n.checkServing(t.Context()), "stopping")
+	require.NoError(t, group.Wait())
+}

@@ -31,8 +31,9 @@ type runningNode struct {
 	// agent is nil except on a consensus node, and apiListener and drainAPI except on a gateway.
 	agent       *membership.Agent
 	apiListener net.Listener
-	// drainAPI stops the API after it has answered its open requests.
-	drainAPI func()
+	// drainAPI sets isStopping, and stops the API after it has answered its open requests.
+	drainAPI   func()
+	isStopping atomic.Bool
 	// outages is nil on a worker.
 	outages *outage.Monitor
 }

@@ -59,6 +59,9 @@ func makeHungError(cause error) error {
 
 // checkHealth returns nil if the node is health.Ready, whatever the state of the other nodes of its role, or else the reason.
 func (n *runningNode) checkHealth(ctx context.Context) error {
+	if n.isStopping.Load() {
+		return errors.New("the gateway is stopping")
+	}
 	return n.checkOnLoop(ctx, func() error {
 		if n.role.CheckReady == nil {
 			return nil
