@@ -36,6 +36,12 @@ func LoadEpochs(directory string, committee *protocol.Committee) (*protocol.Comm
 	}
 }
 
+// HasEpoch reports whether directory has the transition into epoch.
+func HasEpoch(directory string, epoch uint64) bool {
+	_, err := os.Stat(getTransitionPath(directory, epoch))
+	return err == nil
+}
+
 // SaveEpochs durably writes the transitions up to that of committee, except those that directory has.
 func SaveEpochs(directory string, committee *protocol.Committee) error {
 	if committee.Epoch == 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -81,10 +82,14 @@ func (d *Directory) LoadIdentity(committee *protocol.Committee) (protocol.Identi
 }
 
 // StoreShare puts shareKey, the node's share in committee or nil, in keys.json, and deletes the obsolete files of changes.
-// The share stays in changes/ while keys.json lacks it.
+// The share stays in changes/ while keys.json lacks it. It does nothing once the next epoch is saved, which precedes the caller's
+// notice of that epoch.
 func (d *Directory) StoreShare(committee *protocol.Committee, shareKey *bls.PrivateKey) error {
 	sharesMutex.Lock()
 	defer sharesMutex.Unlock()
+	if genesisfile.HasEpoch(d.Path, committee.Epoch+1) {
+		return nil
+	}
 	keysErr, keptShareID := d.replaceShare(committee, shareKey), ""
 	if index := protocol.FindKey(committee.Consensus, d.Identity.NodeKey.Public()); index >= 0 && (keysErr != nil || shareKey == nil) {
 		keptShareID = computeShareID(committee.ShareKeys[index])

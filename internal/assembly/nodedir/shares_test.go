@@ -71,6 +71,22 @@ func TestShareOfAnEarlierEpochDoesNotReplaceALaterOne(t *testing.T) {
 	require.Equal(t, shares[1], identity.ShareKey)
 }
 
+// The membership agent checks keys.json periodically, and may do so between SaveCommittee and its own entry into the epoch.
+func TestCheckOfTheEndedEpochNeitherFailsNorRestoresItsShare(t *testing.T) {
+	for _, hasNextShare := range []bool{true, false} {
+		d, _ := writeDirectory(t)
+		epochs, shares := makeEpochs(t, d, true)
+		var expected *bls.PrivateKey
+		if hasNextShare {
+			expected = shares[1]
+			require.NoError(t, d.AddShare(1, expected))
+		}
+		require.NoError(t, d.SaveCommittee(epochs[1]))
+		require.NoError(t, d.StoreShare(epochs[0], shares[0]))
+		requireStoredShare(t, d, expected)
+	}
+}
+
 func TestEpochChangeRewritesNoUnchangedFile(t *testing.T) {
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor} {
 		d, _ := writeDirectory(t)
