@@ -39,6 +39,7 @@ var scenarios = map[string]func(n *network, period time.Duration){
 	"slowdown":      (*network).slowTenth,
 	"outage":        func(n *network, period time.Duration) { n.scheduleOutage(period, false) },
 	"leader-outage": func(n *network, period time.Duration) { n.scheduleOutage(period, true) },
+	epochScenario:   (*network).scheduleEpochChange,
 	"region":        (*network).scheduleRegionOutage,
 	"pauses":        func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
 }

@@ -125,6 +125,8 @@ type member struct {
 	machine *machine
 	// role is the state machine of the current process, or nil.
 	role any
+	// epoch is that in which role has started.
+	epoch uint64
 }
 
 // network is a running network.
@@ -136,10 +138,12 @@ type network struct {
 	members             [peer.RoleCount][]*member
 	faultsOnlyVerifiers bool
 	stoppedVerifiers    bitmap.Bitmap
+	// approvedChanges holds the JSON form of each change that ends epoch 0.
+	approvedChanges [][]byte
 }
 
 // startNetwork starts the nodes of shape. behaviors names the Byzantine ones.
-func startNetwork(world *simulation.World, shape layout, behaviors map[peer.ID]string) (*network, error) {
+func startNetwork(world *simulation.World, shape layout, behaviors map[peer.ID]string, isSupervised bool) (*network, error) {
 	n := &network{layout: shape, world: world}
 	var secret protocol.Hash
 	binary.BigEndian.PutUint64(secret[:], world.Random().Uint64())
@@ -161,6 +165,9 @@ func startNetwork(world *simulation.World, shape layout, behaviors map[peer.ID]s
 				config.Workers, config.WorkerKeys = append(config.Workers, workerID), append(config.WorkerKeys, devkeys.DeriveNodeKey(secret, workerID).Public())
 			}
 			m.Node = m.machine.AddNode(id, func(env node.Env) error {
+				if isSupervised {
+					return n.superviseRole(env, m, config, behaviors[id])
+				}
 				return m.startRole(env, config, behaviors[id], n.coreCount)
 			})
 			m.SetKey(devkeys.DeriveNodeKey(secret, id).Public())

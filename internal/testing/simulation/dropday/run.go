@@ -38,7 +38,7 @@ const (
 // Config describes one run.
 type Config struct {
 	Seed uint64
-	// Network is A, C, E, H, R, W or small, and Scenario is healthy, slow, slowdown, outage, leader-outage, region or pauses.
+	// Network is A, C, E, H, R, W or small, and Scenario is healthy, slow, slowdown, outage, leader-outage, region, pauses or epoch.
 	Network, Scenario string
 	// VerifierCount, unless it is 0, replaces that of Network. The number of their machines changes in proportion.
 	VerifierCount int
@@ -104,7 +104,7 @@ func Run(config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	n, err := startNetwork(world, shape, behaviors)
+	n, err := startNetwork(world, shape, behaviors, config.Scenario == epochScenario)
 	if err != nil {
 		return nil, err
 	}
