@@ -2,9 +2,11 @@ package roles
 
 import (
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/availability"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/collector"
 	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/epoch"
@@ -60,6 +62,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		},
 	})
 	config.processEnv, config.memory, config.consensusMemory = env, &replica.Memory{}, &consensus.Memory{}
+	config.holderMemory, config.collectorMemory = &availability.Memory{}, &collector.Memory{}
 	config.onTransition = func(transition *protocol.Transition) {
 		supervisor.SubmitTransition(env.Self(), supervisor.Committee.Epoch, transition)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/assembly/storefront"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/availability"
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/outsideseal"
@@ -62,6 +63,8 @@ type Config struct {
 	// Supervise sets these.
 	processEnv      node.Env
 	memory          *replica.Memory
+	holderMemory    *availability.Memory
+	collectorMemory *collector.Memory
 	consensusMemory *consensus.Memory
 	outsideSeals    *outsideseal.Inbox
 	onTransition    func(*protocol.Transition)
@@ -97,7 +100,7 @@ func (r Running) GetChainState() *protocol.ChainState {
 }
 
 func (c Config) forCollector() collector.Config {
-	return collector.Config{Application: application, Committee: c.Committee, Identity: c.Identity}
+	return collector.Config{Application: application, Committee: c.Committee, Identity: c.Identity, Memory: c.collectorMemory}
 }
 
 func (c Config) forConsensus() consensus.Config {
@@ -111,7 +114,7 @@ func (c Config) forConsensus() consensus.Config {
 func (c Config) forExecutor() executor.Config {
 	return executor.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, State: c.State, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
-		Memory: c.memory, History: c.History, Origin: c.Origin,
+		Memory: c.memory, HolderMemory: c.holderMemory, History: c.History, Origin: c.Origin,
 	}
 }
 

@@ -45,6 +45,8 @@ type Config struct {
 	// OnBatch, if not nil, receives each newly offered batch after its check and before its sync.
 	// It is not called for a batch that Fetch obtained first. The batch is shared and read-only.
 	OnBatch func(*protocol.Batch)
+	// Memory, if not nil, is shared by the epochs of an executor's process.
+	Memory *Memory
 }
 
 // Holder stores, serves and fetches batches. Its methods may be called only from the loop.
@@ -91,6 +93,9 @@ func NewHolder(env node.Env, config Config) (*Holder, error) {
 	if env.Self().Role == peer.Executor {
 		h.cache = cache.NewFIFO[protocol.Hash, *protocol.Batch](executorCacheBytes)
 		h.credits = newAuthorCredits(config.Committee)
+		if config.Memory != nil {
+			config.Memory.transferSavings(config.Committee, h.credits.balances)
+		}
 	}
 	node.Handle(env, h.handleOffer, peer.Collector)
 	node.Handle(env, h.handleRequest, peer.Executor, peer.Consensus)

@@ -39,6 +39,24 @@ func newAuthorCredits(committee *protocol.Committee) *authorCredits {
 	}
 }
 
+// Memory holds the authors' balances in the latest epoch of a process. The zero value is that of a new process.
+type Memory struct {
+	collectors []protocol.Member
+	balances   []credit.Balance
+}
+
+// transferSavings adds to balances, which are those of committee, what each of its authors has saved in the previous epoch.
+// The backlog of an epoch change exceeds the debt limits. Debts end with their epoch, because its unordered batches earn no refund.
+func (m *Memory) transferSavings(committee *protocol.Committee, balances []credit.Balance) {
+	height := committee.GetBaseHeight()
+	for previousIndex, collector := range m.collectors {
+		if index := protocol.FindKey(committee.Collectors, collector.NodeKey); index >= 0 {
+			balances[index].Add(height, max(m.balances[previousIndex].GetAmount(height), 0))
+		}
+	}
+	m.collectors, m.balances = committee.Collectors, balances
+}
+
 // isCharged is true from the arrival of a batch's offer, before its check.
 func (c *authorCredits) isCharged(fingerprint protocol.Hash) bool {
 	return c.batches.Get(fingerprint) != nil

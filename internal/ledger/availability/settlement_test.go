@@ -81,3 +81,30 @@ func TestCopyThatIsOrderedSoonerDoesNotTakeTheRefund(t *testing.T) {
 		t.Errorf("the original has code %q, expected it to count as executed", code)
 	}
 }
+
+func TestSavingsFollowTheirAuthorsIntoTheNextEpoch(t *testing.T) {
+	const baseHeight = 1000
+	makeCommittee := func(keyBytes ...byte) *protocol.Committee {
+		committee := &protocol.Committee{Transition: &protocol.Transition{}}
+		committee.Transition.Block.Header.Height = baseHeight
+		for _, keyByte := range keyBytes {
+			committee.Collectors = append(committee.Collectors, protocol.Member{NodeKey: [32]byte{keyByte}})
+		}
+		return committee
+	}
+	// The authors have saved, borrowed, saved long ago, and left. The fifth joins.
+	memory, previous, next := &Memory{}, make([]credit.Balance, 4), make([]credit.Balance, 4)
+	memory.transferSavings(makeCommittee(1, 2, 3, 4), previous)
+	previous[0].Add(baseHeight, 5000)
+	previous[1].Add(baseHeight, -500)
+	previous[2] = credit.Balance{}
+	previous[2].Add(1, 5000)
+	previous[3].Add(baseHeight, 5000)
+	memory.transferSavings(makeCommittee(5, 3, 1, 2), next)
+	for index, expected := range []int{0, 0, 5000, 0} {
+		// The executor has settled no height of the new epoch.
+		if amount := int(next[index].GetAmount(0)); amount != expected {
+			t.Errorf("author %d has amount=%d, expected %d", index, amount, expected)
+		}
+	}
+}

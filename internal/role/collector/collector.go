@@ -30,6 +30,8 @@ type Config struct {
 	Application contract.Declarer
 	Committee   *protocol.Committee
 	Identity    protocol.Identity
+	// Memory, if not nil, is shared by the epochs of a process.
+	Memory *Memory
 }
 
 // Collector is a running collector.
@@ -101,6 +103,9 @@ func Start(env node.Env, config Config) (*Collector, error) {
 			batchTimer:          node.NewStageTimer(env, "collector_batch"),
 			certifyTimer:        node.NewStageTimer(env, "collector_certify"),
 		},
+	}
+	if config.Memory != nil {
+		config.Memory.transferSavings(c.credits, c.committee.GetBaseHeight())
 	}
 	for _, index := range c.committee.GetCluster(env.Self().Index) {
 		c.holders = append(c.holders, peer.ID{Role: peer.Collector, Index: index})

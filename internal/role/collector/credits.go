@@ -35,6 +35,30 @@ func newGatewayCredits(committee *protocol.Committee) *gatewayCredits {
 	}
 }
 
+// Memory holds the gateways' credits in the latest epoch of a process. The zero value is that of a new process.
+type Memory struct{ credits *gatewayCredits }
+
+// transferSavings adds to next what each gateway has saved until baseHeight, and remembers next. Debts end with their
+// epoch. They reduce all savings in proportion, because the executors transfer only the author's net balance.
+func (m *Memory) transferSavings(next *gatewayCredits, baseHeight uint64) {
+	previous := m.credits
+	if m.credits = next; previous == nil {
+		return
+	}
+	// Integers make the sums independent of the map's order.
+	totalSavings, netTotal := 0, 0
+	for _, balance := range previous.balances {
+		amount := int(balance.GetAmount(baseHeight))
+		totalSavings, netTotal = totalSavings+max(amount, 0), netTotal+amount
+	}
+	next.height = baseHeight
+	for gateway, balance := range previous.balances {
+		if amount := int(balance.GetAmount(baseHeight)); amount > 0 && netTotal > 0 {
+			next.addCredit(gateway, amount*netTotal/totalSavings)
+		}
+	}
+}
+
 // getAvailable returns the cost that gateway may introduce now. Its debt plus that of its address may
 // equal what remains in the pool, so one gateway borrows a third at most, and one address half.
 func (c *gatewayCredits) getAvailable(gateway gatewayKey) int {

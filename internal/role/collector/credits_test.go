@@ -131,3 +131,22 @@ func TestSealCheckTakesItsSlotsInTheBatchAndTheCredit(t *testing.T) {
 		t.Errorf("the remaining credit covers %d transactions, expected %d", count, expected)
 	}
 }
+
+func TestOnlyNetSavingsOutlastTheEpoch(t *testing.T) {
+	const baseHeight = 100
+	committee, memory := newFixture(t).committee, &Memory{}
+	saver, debtor, idle := gatewayKey{}, gatewayKey{address: netip.IPv6Loopback()}, gatewayKey{id: peer.ID{Index: 1}}
+	previous, next := newGatewayCredits(committee), newGatewayCredits(committee)
+	loan := next.getAvailable(saver)
+	memory.transferSavings(previous, 0)
+	previous.addCredit(idle, 1)
+	previous.advanceHeight(baseHeight)
+	previous.addCredit(saver, 5000)
+	previous.addCredit(debtor, -200)
+	memory.transferSavings(next, baseHeight)
+	for gateway, expected := range map[gatewayKey]int{saver: loan + 4800, debtor: loan, idle: loan} {
+		if available := next.getAvailable(gateway); available != expected {
+			t.Errorf("gateway %v has available=%d, expected %d", gateway, available, expected)
+		}
+	}
+}

@@ -33,6 +33,8 @@ type Config struct {
 	WorkerKeys []eddsa.PublicKey
 	// Memory, if not nil, keeps the state between the epochs of a process.
 	Memory *replica.Memory
+	// HolderMemory is the Memory of availability.Config.
+	HolderMemory *availability.Memory
 	// Origin is that of chaincopy.BlockCopyConfig.
 	Origin *chaincopy.Origin
 }
@@ -109,7 +111,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	}
 	e.engine = execution.NewEngine(env, execution.Config{Application: config.Application, Committee: config.Committee, State: e.primary.State(), Workers: config.Workers})
 	e.holder, err = availability.NewHolder(env, availability.Config{
-		Committee: config.Committee, Identity: config.Identity, Chain: durableChain{e.primary}, OnBatch: e.handleBatch,
+		Committee: config.Committee, Identity: config.Identity, Chain: durableChain{e.primary}, OnBatch: e.handleBatch, Memory: config.HolderMemory,
 	})
 	if err == nil {
 		e.batchLoss, err = e.holder.TrackLoss(e.primary.Follower())
