@@ -94,7 +94,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	fetches := g.fetcher.fetches
 	g.latest.Store(committee)
-	g.pending.router = routing.NewRouter(newDormantEnv(epochEnv, g), committee)
+	g.pending.router = g.pending.router.EnterEpoch(newDormantEnv(epochEnv, g), committee)
 	g.pending.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = g.timeProver.EnterEpoch(epochEnv, committee)
 	g.pending.reroutePending()

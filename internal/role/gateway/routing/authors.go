@@ -44,7 +44,7 @@ type author struct {
 	lateCount int
 	// refusingSince is the first refusal since the last certificate, or zero, and retryAt ends the latest retry delay.
 	refusingSince, retryAt time.Time
-	// window bounds the unanswered requests. A refusal sets it to 1 and each certificate adds 1, so that the end
+	// window bounds the unanswered requests. A refusal or a new epoch sets it to 1 and each certificate adds 1, so that the end
 	// of a retry delay does not release the whole queue to an author that refuses again.
 	window int
 }
@@ -53,7 +53,8 @@ func (a *author) isResponsive() bool { return a.isAccepting && a.lateCount == 0 
 
 // authorPool selects the authors of requests by measured times. It uses no site label.
 type authorPool struct {
-	env node.Env
+	env       node.Env
+	committee *protocol.Committee
 	// authors is indexed by collector, and commonOrder is the same on all gateways. preference breaks ties in distance.
 	// It starts as commonOrder, so that the gateways of one place share their authors.
 	authors, commonOrder, preference []*author
@@ -69,7 +70,7 @@ type authorPool struct {
 }
 
 func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
-	p := &authorPool{env: env}
+	p := &authorPool{env: env, committee: committee}
 	for _, id := range committee.ListIDs(peer.Collector) {
 		p.authors = append(p.authors, &author{id: id, window: maxWindow})
 	}
@@ -83,10 +84,14 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 	}
 	p.preference = slices.Clone(p.commonOrder)
 	p.certification, p.ordering = newSelector(env), newSelector(env)
-	env.Connect(committee.ListIDs(peer.Collector)...)
-	p.refreshCandidates()
-	node.Repeat(env, timeoutMargin, p.refreshCandidates)
 	return p
+}
+
+// startProbes connects to all collectors, and keeps the candidates ready.
+func (p *authorPool) startProbes() {
+	p.env.Connect(p.committee.ListIDs(peer.Collector)...)
+	p.refreshCandidates()
+	node.Repeat(p.env, timeoutMargin, p.refreshCandidates)
 }
 
 // newSelector returns a selector that expects of an unused author what all others achieve.

@@ -127,8 +127,14 @@ type Router struct {
 
 // NewRouter starts a router and connects to collectors.
 func NewRouter(env node.Env, committee *protocol.Committee) *Router {
+	pool := newAuthorPool(env, committee)
+	pool.startProbes()
+	return newRouter(env, committee, pool)
+}
+
+func newRouter(env node.Env, committee *protocol.Committee, pool *authorPool) *Router {
 	r := &Router{
-		env: env, pool: newAuthorPool(env, committee),
+		env: env, pool: pool,
 		hedges: selector.NewHedgeBudget(hedgeShare, maxWindow*committee.Parameters.ChunkTransactions),
 		pacer:  newPacer(&committee.Parameters), cancelFlush: func() {},
 		// Replies to an earlier process must not match the requests of this one.
