@@ -266,9 +266,11 @@ func (s *Supervisor) SubmitTransition(source peer.ID, epoch uint64, transition *
 	s.admitNotice(source, &transitionNotice{Epoch: epoch, Transition: *transition})
 }
 
-// enterEpoch saves next, which follows Committee, and then replaces the role.
+// enterEpoch saves next, which follows Committee, and then replaces the role. The transition is sealed and confirmed whether or not
+// the node has saved it, so it is passed on first, and the syncs of all roles overlap.
 func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 	s.isSaving = true
+	s.announceTransition(next.Transition)
 	var err error
 	s.env.Go(func() { err = s.Host.SaveCommittee(next) }, func() {
 		if err != nil {
@@ -279,7 +281,7 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 		previous := s.scope
 		s.Committee, s.isSaving, s.confirmation = next, false, newConfirmation()
 		s.replaceScope()
-		s.announceTransition(previous, next.Transition)
+		s.informJoiners(previous, next.Transition)
 		s.requestTransition(source)
 		// maxPeerSends may drop that request or its answer, if the node fetches several transitions.
 		s.scope.After(repeatInterval, func() { s.requestTransition(source) })
@@ -289,12 +291,11 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 
 // suspendRole stops the role for good, because the epoch after transition needs the versions required.
 func (s *Supervisor) suspendRole(required protocol.Versions, transition *protocol.Transition) {
-	previous := s.scope
 	s.suspensionErr, s.unsupportedTransition = required.CheckImplemented(), transition
 	s.cancelRetry()
 	s.replaceScope()
 	delay := time.Duration(0)
-	if s.announceTransition(previous, transition) > 0 {
+	if s.announceTransition(transition) > 0 {
 		delay = announcementDelay
 	}
 	if s.OnUnsupported != nil {
