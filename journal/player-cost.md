@@ -133,3 +133,30 @@ The difference in CPU time is within the noise.
 
 The certificate is a single P-256 one, and the generator requests no session ticket, so the handshake has no extras to remove. Holding
 the first message of `Submit` until the receipt would save about 3 of 12 packets (reasoned), but clients detect a stale gateway from it.
+
+## Fourth round: 18 gateways on network H
+
+With 1,389 players a second each, the gateways of 13a15b7b used 2.55 cores, of which about half serve the ledger. Their machines were 42% to 49% idle, and the p99 was 1.18 times that of lasting connections.
+
+| Part, from the profiles of all 18 | µs for each player |
+|---|---|
+| X25519, ML-KEM and the signature | 330 |
+| The rest of the handshake, with its reads and writes | 185 |
+| The HTTP/2 server's goroutines, without the handler | About 200 |
+| The handler, with all quotas | 115 |
+| Accepting the connection | 45 |
+
+**The cost did not fall.** These runs on one machine had 1,400 players a second, 4 cores and a busy host, and alternated.
+
+| Gateway's µs for each transaction | One address | A new address for each player |
+|---|---|---|
+| 832d8504 | 1,027, 1,060, 1,103 | 1,027, 1,095, 853 |
+| With the quotas and shares of addresses since then | 1,024, 984, 1,221 | 987, 932, 1,075 |
+| The same, built with the profiles above (`-pgo`) | 999, 1,022, 1,043 | |
+| The same over HTTP/1.1, and on lasting connections, once each | 898 and 343 | |
+
+The quotas cost nothing measurable, and every variant over HTTP/2 allocates 90 to 94 KiB. Profile-guided optimization gains less than the noise, and was not kept.
+A saturated core spends 750 µs, because it wakes no threads. That is 1.6 times [the roofline](handshake-floods.md#roofline).
+
+The code of package `httpserver` itself takes about 3%. What remains needs a TLS server and an HTTP/2 server of our own, which would replace reviewed cryptography
+to save perhaps a third of the cost (reasoned).
