@@ -142,7 +142,7 @@ With 1,389 players a second each, the gateways of 13a15b7b used 2.55 cores, of w
 |---|---|
 | X25519, ML-KEM and the signature | 330 |
 | The rest of the handshake, with its reads and writes | 185 |
-| The HTTP/2 server's goroutines, without the handler | About 200 |
+| The HTTP/2 server's goroutines, with their reads and writes | 260 |
 | The handler, with all quotas | 115 |
 | Accepting the connection | 45 |
 
@@ -158,5 +158,5 @@ With 1,389 players a second each, the gateways of 13a15b7b used 2.55 cores, of w
 The quotas cost nothing measurable, and every variant over HTTP/2 allocates 90 to 94 KiB. Profile-guided optimization gains less than the noise, and was not kept.
 A saturated core spends 750 µs, because it wakes no threads. That is 1.6 times [the roofline](handshake-floods.md#roofline).
 
-The code of package `httpserver` itself takes about 3%. What remains needs a TLS server and an HTTP/2 server of our own, which would replace reviewed cryptography
+The code of package `httpserver` itself takes an estimated 3%. What remains needs a TLS server and an HTTP/2 server of our own, which would replace reviewed cryptography
 to save perhaps a third of the cost (reasoned).
