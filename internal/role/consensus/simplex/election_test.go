@@ -167,6 +167,11 @@ func TestLeaderIsBlamedForSplitVotesAndLateWorkButNotForNullifyVotes(t *testing.
 		"split votes": {func(f *fixture) {
 			f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, f.getElection().getLeader(0))
 		}, true},
+		"split votes after the nullification": {func(f *fixture) {
+			f.sendVotes(Ballot{Kind: Nullify, View: 1}, f.getElection().getLeader(0))
+			require.Equal(t, protocol.View(2), f.engine.views.current)
+			f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, f.getElection().getLeader(0))
+		}, true},
 		"late work": {func(f *fixture) { f.lateness = time.Second; f.engine.NotifyWork() }, true},
 		"no finalization": {func(f *fixture) {
 			f.sendQuorum(makeNotarizeBallot(&Proposal{Block: *f.engine.views.getProposal(1).Block}))

@@ -262,6 +262,7 @@ func (e *Engine) nullifyFailingViews() {
 	if e.phase == phaseRejoining {
 		return
 	}
+	e.blameForLateSplits()
 	for view := e.views.current; view <= e.views.current+lookahead; view++ {
 		r := e.views.getRound(view)
 		if r.cast[Nullify] != nil || r.certificates[Nullify] != nil {
@@ -281,6 +282,21 @@ func (e *Engine) nullifyFailingViews() {
 			e.voteToNullify(view, "orphan")
 		case e.rejoin.record.mayHaveForgotten(Notarize, view) || e.lacksVoters(view):
 			e.voteToNullify(view, "abstention")
+		}
+	}
+}
+
+// blameForLateSplits blames a leader whose proposal turns out to have split the votes after this node has joined the Nullify
+// votes of others, which overtake relayed Notarize votes. The successor may need the request of every honest node.
+func (e *Engine) blameForLateSplits() {
+	for view := max(e.views.notarized.View+1, max(e.views.current, lookahead)-lookahead); view <= e.views.current+lookahead; view++ {
+		r := e.views.rounds[view]
+		if r == nil || r.failed || r.proposal == nil || r.cast[Nullify] == nil && r.certificates[Nullify] == nil {
+			continue
+		}
+		if r.proposal.proposer == e.elector.getLeader(view) && e.leavesNoQuorum(r) {
+			r.failed = true
+			e.elector.blameLeader(view, "split")
 		}
 	}
 }
