@@ -258,7 +258,7 @@ func (a *Aggregator) countApproval(target *aggregation, received receivedApprova
 		return
 	}
 	a.approvedAt = received.receivedAt
-	a.roster.recordApproval(received.receivedAt, c.verifier, target.getHeight(), a.assessment.reference)
+	a.roster.recordApproval(received.receivedAt, c.verifier, target.getHeight(), target.tally.isMissed(c), a.assessment.reference)
 	if target.tally.isPlanned(c) {
 		target.deadlines.countApproval(received.receivedAt, c.verifier)
 	}
@@ -335,7 +335,7 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) {
 		}
 		a.roster.idle = a.roster.idle.Union(found.idle)
 		for verifier := range found.missing.All() {
-			a.roster.eject(now, verifier)
+			a.roster.recordMiss(now, verifier)
 		}
 		// A verifier pulls from a requester, and a pull from its supplier would only queue behind the push.
 		isUseless := func(c check) bool {

@@ -192,8 +192,9 @@ func (d *deadlines) review(now time.Time, t *tally, height uint64, records []ver
 		if !p.isPlanned && !p.remindedAt.IsZero() && elapsed < maxBacklogMargins*d.margin {
 			idle = min(idle, elapsed-(record.workTime-p.workTime)) // A hedge may run after later checks.
 		}
+		isSkipped := !p.isPlanned && !dueAt.IsZero() && record.hasSkipped(height, dueAt.Add(d.margin))
 		switch {
-		case p.remindedAt.IsZero() && (idle >= allowance || p.cohort.isBypassed()):
+		case p.remindedAt.IsZero() && (idle >= allowance || isSkipped || p.cohort.isBypassed()):
 			p.remindedAt, v.reminders = now, append(v.reminders, p.check)
 		case idle >= 2*allowance+pullTime && now.Sub(p.remindedAt) >= pullTime:
 			if t.markMissed(p.check); p.isPlanned {

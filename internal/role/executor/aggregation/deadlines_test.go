@@ -214,6 +214,22 @@ func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
 	require.Len(t, r.tally.selectShares()[0], 24)
 }
 
+func TestHedgeIsRequestedAsSoonAsItsVerifierHasSkippedIt(t *testing.T) {
+	for _, test := range []struct {
+		height      uint64
+		startMs     int
+		isRequested bool
+	}{{1, 151, true}, {1, 150, false}, {0, 151, false}} {
+		r := newTestResult()
+		r.approve(25, r.planned[1:])
+		r.review(100)
+		hedge := r.tally.replaceFailed(bitmap.New(r.planned[0].verifier), false)[0]
+		r.deadlines.addHedge(afterMs(100), hedge)
+		r.record = verifierRecord{progress: progress{test.height, afterMs(test.startMs + 10)}, check: 10 * time.Millisecond}
+		require.Equal(t, test.isRequested, slices.Contains(r.review(170).reminders, hedge), "%+v", test)
+	}
+}
+
 func TestInvalidApprovalReopensItsChunk(t *testing.T) {
 	r := newTestResult()
 	r.approve(25, r.planned)

@@ -15,7 +15,7 @@
 //
 // A result's allowance follows from the time in which half of its planned approvals arrived, so a general backlog
 // makes nobody late. A check is late after its network path, the lag of its supplier and one allowance. It then gets one
-// request, because its push may be missing.
+// request, because its push may be missing. A hedge gets it as soon as its verifier has skipped it for a later result.
 //
 //	          has stopped if                                       is otherwise
 //	verifier  it is silent, or has missed a check                  hedged within the budget, and loses weight
@@ -36,7 +36,7 @@
 // executor sends the weights in its DemotionReport, and each block derives its demoted set from a quorum of those.
 //
 // A verifier has weight 0 while it has stopped or is ejected. A missed check, a wrong tag or mostly late checks eject
-// it, each time for four times as long. It returns with a low weight, and no chunk counts on it until it has approved one.
+// it, each time for four times as long. It returns with a low weight, and no chunk counts on it until it has approved one before the time of a miss.
 //
 // # Stalls
 //

@@ -37,13 +37,13 @@ type verifierRecord struct {
 	lateness, idleTime time.Duration
 	// workTime sums the reported durations of its approved checks.
 	workTime time.Duration
-	// isOnProbation lasts from an ejection until the next approval. No chunk counts on the verifier meanwhile.
+	// isOnProbation lasts from an ejection until the next approval in time. No chunk counts on the verifier meanwhile.
 	isOnProbation bool
-	// The other fields are from the latest report.
-	overdueAt, silentAt time.Time
-	routes              []protocol.ExecutorRoute
-	busyPercent         uint8
-	check, backlog      time.Duration
+	// The other fields are from the latest report. minOverdueAt is its overdueAt if it had announced the shortest gap.
+	minOverdueAt, overdueAt, silentAt time.Time
+	routes                            []protocol.ExecutorRoute
+	busyPercent                       uint8
+	check, backlog                    time.Duration
 }
 
 // progress is the latest approval of a verifier.
@@ -58,6 +58,12 @@ func (p progress) getProgressTime(height uint64) time.Time {
 		return time.Time{}
 	}
 	return p.approvedAt
+}
+
+// hasSkipped reports whether the latest approved check is above height, and began after dueAt. A verifier runs the lowest
+// height first, so it then lacks a check at height that was due, or does not count it as needed.
+func (r *verifierRecord) hasSkipped(height uint64, dueAt time.Time) bool {
+	return r.height > height && r.approvedAt.Add(-r.check).After(dueAt)
 }
 
 // roster is what one executor knows about all verifiers. It has no clock.
@@ -106,24 +112,33 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 		return
 	}
 	record := &r.records[verifier]
-	gap := scheduling.GetReportGap(r.interval, report)
-	// Behind a backlog, a later detection costs little, and a wrong one much.
-	record.overdueAt = now.Add(max(gap*overduePercent/100, min(2*r.medianDelay, maxOverdueIntervals*r.interval)))
+	record.overdueAt = now.Add(r.getReportTimeout(report))
+	record.minOverdueAt = now.Add(r.getReportTimeout(&protocol.VerifierReport{IsFrequent: true}))
 	record.silentAt = record.overdueAt.Add(silenceMargins * r.interval / marginDivisor)
 	record.routes, record.busyPercent = report.Routes, min(report.BusyPercent, 100)
 	record.check, record.backlog = time.Duration(report.CheckMs)*time.Millisecond, time.Duration(report.BacklogMs)*time.Millisecond
 }
 
-// recordApproval notes that verifier has approved a check at height. A check that is late without a backlog counts as a
-// slow one, whatever the verifier reports.
-func (r *roster) recordApproval(now time.Time, verifier int, height uint64, typical reference) {
+// getReportTimeout returns the time after report at which the next one is overdue.
+func (r *roster) getReportTimeout(report *protocol.VerifierReport) time.Duration {
+	// Behind a backlog, a later detection costs little, and a wrong one much.
+	return max(scheduling.GetReportGap(r.interval, report)*overduePercent/100, min(2*r.medianDelay, maxOverdueIntervals*r.interval))
+}
+
+// recordApproval notes that verifier has approved a check at height, which isMissed if it was given up before. A check that is
+// late without a backlog counts as a slow one, whatever the verifier reports.
+func (r *roster) recordApproval(now time.Time, verifier int, height uint64, isMissed bool, typical reference) {
 	record := &r.records[verifier]
 	record.progress, record.workTime = progress{height, now}, record.workTime+record.check
-	record.isOnProbation = false
+	allowance := 2*typical.delay + r.interval/marginDivisor
+	// A steady sequence of late approvals defers every miss, so a check that is as late as a missed one counts too.
+	if !isMissed && record.lateness < allowance+pullMargins*r.interval/marginDivisor {
+		record.isOnProbation = false
+	}
 	// While most checks wait longer than they run, the cause of an idle time is probably a queued push.
 	idleTime := time.Duration(float64(record.idleTime) / max(typical.computeRatio(typical.delay), 1))
 	// Without spare capacity, each verifier that rests makes the others later, so only a long idle time counts.
-	if typical.load >= maxSpareLoad && record.idleTime < 2*typical.delay+r.interval/marginDivisor {
+	if typical.load >= maxSpareLoad && record.idleTime < allowance {
 		idleTime = 0
 	}
 	record.addSample(now, max(record.check, idleTime), typical)
@@ -134,6 +149,14 @@ func (r *roster) recordApproval(now time.Time, verifier int, height uint64, typi
 
 func (r *roster) addMedianDelay(delay time.Duration) {
 	r.medianDelay += (delay - r.medianDelay) / delayResultCount
+}
+
+// recordMiss ejects verifier, or renews its probation. An ejected verifier may lack a demotion, and then still gets checks.
+func (r *roster) recordMiss(now time.Time, verifier int) {
+	r.eject(now, verifier)
+	if record := &r.records[verifier]; now.Before(record.overdueAt) {
+		record.isOnProbation = true
+	}
 }
 
 // eject lets verifier return with a low weight, unless its first failure looks like a crash.
@@ -162,20 +185,24 @@ type assessment struct {
 	reference reference
 	// weights is 0 for the ejected verifiers, and for the failed ones unless they are only on probation.
 	weights []int
-	// restingCount is the mean number of the others that rest in a block.
+	// restingCount is the mean number of verifiers that have not failed and rest in a block.
 	restingCount int
 }
 
 // findSilent returns the silent verifiers, and the others whose report is overdue. One overdue report means little,
-// because saturated machines are often late. Many at once are an outage, and then all count as silent. It finds nobody
-// while most reports are overdue, because the cause is then probably this executor.
+// because saturated machines are often late. Many at once are an outage, and then all count as silent. So does a verifier
+// that has announced a longer gap, but owes a late check. It finds nobody while most reports are overdue, because the cause
+// is then probably this executor.
 func (r *roster) findSilent(now time.Time) (silent, overdue bitmap.Bitmap) {
+	var owing bitmap.Bitmap
 	for verifier := range r.records {
 		switch record := &r.records[verifier]; {
 		case now.After(record.silentAt):
 			silent.Set(verifier)
 		case now.After(record.overdueAt):
 			overdue.Set(verifier)
+		case now.After(record.minOverdueAt) && record.lateness > 0:
+			owing.Set(verifier)
 		}
 	}
 	if 2*silent.Union(overdue).Count() > len(r.records) {
@@ -187,10 +214,11 @@ func (r *roster) findSilent(now time.Time) (silent, overdue bitmap.Bitmap) {
 	if !now.Before(r.outageUntil) {
 		return silent, overdue
 	}
-	for verifier := range overdue.All() {
-		r.records[verifier].silentAt = r.records[verifier].overdueAt
+	stopped := overdue.Union(owing)
+	for verifier := range stopped.All() {
+		r.records[verifier].silentAt = r.records[verifier].minOverdueAt
 	}
-	return silent.Union(overdue), nil
+	return silent.Union(stopped), nil
 }
 
 // ejectIfManyAreIdle does not wait for the verifiers in idle to miss their checks, if they are too many for a chance.
@@ -258,7 +286,9 @@ func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a asses
 			if a.weights[verifier] <= maxSlowWeight {
 				a.slow.Set(verifier)
 			}
-			a.restingCount += protocol.FullWeight - a.weights[verifier]
+			if !record.isOnProbation || overloaded.Has(verifier) {
+				a.restingCount += protocol.FullWeight - a.weights[verifier]
+			}
 		}
 	}
 	a.restingCount /= protocol.FullWeight
@@ -291,17 +321,26 @@ func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 
 // selectWeights returns the weights to report. At most f besides the excluded are 0: those of the convicted and the silent
 // verifiers, and then of the otherwise failed by the remaining time of their ejection. A few of the f are reserved for resting,
-// or the slowest machine would bound the rate while f have failed. Executors hedge at the draw for the failed verifiers beyond that.
+// or the slowest machine would bound the rate while f have failed. Those on probation count as failed, because their low weights
+// would take the reserve. Executors hedge at the draw for the failed verifiers that are left without a demotion.
 func (r *roster) selectWeights(now time.Time, a assessment) []int {
-	ejected := slices.Collect(a.failed.Union(a.ejected).Without(a.silent).Without(a.convicted).All())
-	ejected = slices.DeleteFunc(ejected, func(verifier int) bool { return a.weights[verifier] > 0 })
+	var ejected, returning []int
+	for verifier := range a.failed.Union(a.ejected).Without(a.silent).Without(a.convicted).All() {
+		if a.weights[verifier] == 0 {
+			ejected = append(ejected, verifier)
+		} else {
+			returning = append(returning, verifier)
+		}
+	}
 	r.ejections.Rank(now, ejected)
 	slices.Reverse(ejected)
-	convicted := slices.Collect(a.convicted.Without(a.excluded).All())
-	failed := slices.Concat(convicted, slices.Collect(a.silent.Without(a.convicted).All()), ejected)
+	others := slices.Concat(slices.Collect(a.silent.Without(a.convicted).All()), ejected, returning)
+	maxCount := max(peer.ComputeFaultBound(len(r.records))-a.convicted.Without(a.excluded).Count(), 0)
+	// A verifier is demoted if f+1 executors say so. They rank the ejections differently, so the index decides who is displaced.
+	slices.Sort(others[:min(len(others), maxCount)])
+	maxCount = max(maxCount-min(a.restingCount, len(r.records)/reserveDivisor), 0)
 	weights := slices.Clone(a.weights)
-	maxCount := peer.ComputeFaultBound(len(r.records)) - min(a.restingCount, len(r.records)/reserveDivisor)
-	for _, verifier := range failed[min(len(failed), maxCount):] {
+	for _, verifier := range others[min(len(others), maxCount):] {
 		weights[verifier] = protocol.FullWeight
 	}
 	return weights

@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,19 @@ func TestManyOverdueVerifiersAreSilentAtOnce(t *testing.T) {
 	require.Equal(t, verifierCount/4, newTestRoster(t).countSilent(0, verifierCount/4))
 }
 
+func TestVerifierWithALongGapIsSilentInAnOutageIfItOwesALateCheck(t *testing.T) {
+	for overdueCount, expectedCount := range map[int]int{1: 0, verifierCount / 4: verifierCount/4 + 1} {
+		r := newTestRoster(t)
+		r.reportFrom(startTime, 0, protocol.VerifierReport{})
+		r.reportFrom(startTime, 2, protocol.VerifierReport{IsFrequent: true})
+		r.reportFrom(afterMs(110), 2+overdueCount, protocol.VerifierReport{IsFrequent: true})
+		r.records[0].lateness, r.records[verifierCount-1].lateness = time.Millisecond, time.Millisecond
+		silent, _ := r.findSilent(afterMs(110))
+		require.Equal(t, expectedCount, silent.Count())
+		require.Equal(t, expectedCount > 0, silent.Has(0))
+	}
+}
+
 func TestIdleVerifiersAreEjectedAtOnceOnlyIfTheyAreMany(t *testing.T) {
 	r := newTestRoster(t)
 	for verifier := range verifierCount/outageDivisor + 1 {
@@ -74,17 +88,33 @@ func TestIdleVerifiersAreEjectedAtOnceOnlyIfTheyAreMany(t *testing.T) {
 		r.idle.Set(verifier)
 	}
 	require.Equal(t, r.idle, r.assess(startTime, &protocol.ChainState{}).failed)
+	r.recordApproval(startTime, 0, 1, false, reference{interval: r.interval})
+	require.Equal(t, r.idle.Without(bitmap.New(0)), r.assess(startTime, &protocol.ChainState{}).failed)
 }
 
-func TestProbationLastsUntilAnApproval(t *testing.T) {
+func TestProbationLastsUntilAnApprovalInTime(t *testing.T) {
 	r, now := newTestRoster(t), startTime.Add(time.Minute)
 	r.eject(startTime, 0)
 	r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: 90})
 	a := r.assess(now, &protocol.ChainState{})
 	require.Equal(t, bitmap.New(0), a.failed)
 	require.Equal(t, 1, r.selectWeights(now, a)[0])
-	r.recordApproval(now, 0, 1, reference{interval: r.interval})
-	require.Zero(t, r.assess(now, &protocol.ChainState{}).failed.Count())
+	countFailed := func(isMissed bool, lateness time.Duration) int {
+		r.records[0].lateness = lateness
+		r.recordApproval(now, 0, 1, isMissed, reference{interval: r.interval})
+		return r.assess(now, &protocol.ChainState{}).failed.Count()
+	}
+	require.Equal(t, 1, countFailed(true, 0))
+	require.Equal(t, 1, countFailed(false, 250*time.Millisecond))
+	require.Zero(t, countFailed(false, 249*time.Millisecond))
+}
+
+func TestMissDuringAnEjectionRestartsTheProbation(t *testing.T) {
+	r := newTestRoster(t)
+	r.eject(startTime, 0)
+	r.recordApproval(afterMs(100), 0, 1, false, reference{interval: r.interval})
+	r.recordMiss(afterMs(200), 0)
+	require.Equal(t, bitmap.New(0), r.assess(afterMs(200), &protocol.ChainState{}).failed)
 }
 
 func TestBacklogDelaysSilence(t *testing.T) {
@@ -136,7 +166,7 @@ func TestLateChecksLowerTheWeightAndThenEjectWhateverIsReported(t *testing.T) {
 		if index >= maxSampleCount {
 			r.records[0].idleTime = 300 * time.Millisecond
 		}
-		r.recordApproval(startTime, 0, 1, typical)
+		r.recordApproval(startTime, 0, 1, false, typical)
 		weights = append(weights, r.assess(startTime, &protocol.ChainState{}).weights[0])
 	}
 	require.Equal(t, []int{16, 16, 16, 13, 10, 9, 7, 6, 5, 5, 0}, weights[maxSampleCount-1:])
@@ -196,7 +226,7 @@ func TestEjectedVerifierReturnsWithALowWeight(t *testing.T) {
 		return r.assess(afterMs(nowMs), &protocol.ChainState{})
 	}
 	require.Equal(t, bitmap.New(0), assess(500).failed)
-	r.recordApproval(afterMs(500), 0, 1, assess(500).reference)
+	r.recordApproval(afterMs(500), 0, 1, false, assess(500).reference)
 	a := assess(999)
 	require.Equal(t, []any{0, 0, 1}, []any{a.weights[0], a.failed.Count(), a.slow.Count()}, "its checks are hedged beyond the budget")
 	require.Equal(t, 2, assess(1000).weights[0])
@@ -240,6 +270,25 @@ func TestLowWeightsDisplaceAFewFailedVerifiers(t *testing.T) {
 	require.Equal(t, 31, r.listFailed(now).Count())
 	r.reportFrom(now, verifierCount-8, protocol.VerifierReport{BacklogMs: 5000})
 	require.Equal(t, 29, r.listFailed(now).Count())
+}
+
+// Each executor ejects the verifiers in its own order. Those on probation have returned after 2 s, with a low weight.
+func TestExecutorsDisplaceTheSameEjectedOrReturningVerifiers(t *testing.T) {
+	for _, now := range []time.Time{afterMs(500), afterMs(2000)} {
+		for _, stepMs := range []int{1, -1} {
+			r := newTestRoster(t)
+			for verifier := range 31 {
+				r.eject(afterMs(100+stepMs*verifier), verifier)
+			}
+			r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: 90})
+			weights := r.selectWeights(now, r.assess(now, &protocol.ChainState{}))
+			require.NotContains(t, weights[:31], protocol.FullWeight)
+			r.reportFrom(now, verifierCount-8, protocol.VerifierReport{BusyPercent: 90, BacklogMs: 5000})
+			weights = r.selectWeights(now, r.assess(now, &protocol.ChainState{}))
+			require.Equal(t, 29, slices.Index(weights, protocol.FullWeight))
+			require.Equal(t, protocol.FullWeight, weights[30])
+		}
+	}
 }
 
 func TestLowWeightsDisplaceFailedVerifiersBesideConvictedOnes(t *testing.T) {

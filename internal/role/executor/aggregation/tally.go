@@ -60,6 +60,8 @@ func (t *tally) isPlanned(c check) bool {
 
 func (t *tally) isApproved(c check) bool { return t.chunks[c.chunkIndex].approvers.Has(c.verifier) }
 
+func (t *tally) isMissed(c check) bool { return t.chunks[c.chunkIndex].missed.Has(c.verifier) }
+
 func (t *tally) hasPassed(chunkIndex int) bool { return t.chunks[chunkIndex].hasPassed }
 
 // addApproval reports whether it has counted the approval of c, which has share.
