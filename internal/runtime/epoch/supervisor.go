@@ -271,13 +271,14 @@ func (s *Supervisor) SubmitTransition(source peer.ID, epoch uint64, transition *
 func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 	s.isSaving = true
 	s.announceTransition(next.Transition)
+	startedAt := s.env.Now()
 	var err error
 	s.env.Go(func() { err = s.Host.SaveCommittee(next) }, func() {
 		if err != nil {
 			s.env.Fail(fmt.Errorf("save epoch %d: %w", next.Epoch, err))
 			return
 		}
-		s.env.Logger().Info("entering epoch", "epoch", next.Epoch, "base_height", next.GetBaseHeight())
+		s.env.Logger().Info("entering epoch", "epoch", next.Epoch, "base_height", next.GetBaseHeight(), "save_duration", s.env.Now().Sub(startedAt))
 		previous := s.scope
 		s.Committee, s.isSaving, s.confirmation = next, false, newConfirmation()
 		s.replaceScope()
