@@ -9,7 +9,8 @@ If more than f members of a role were emptied, the restored nodes entered the gi
 **Cause:** Transitions are in `epochs/`, outside `data/`, and only their numbers were compared. The manual did not mention that directory.
 
 **Fix:** Epochs that are older than `data/` are *retained*, and no role starts in them until more than f members of one role have sent the same transition.
-If as many send another one, the node deletes its own and follows. A gateway also deletes an epoch that more than f consensus nodes lack. A member keeps that, and its `/readyz` names the cause.
+If as many send another one, the node deletes its own and follows. A gateway also deletes an epoch that more than f consensus nodes lack, once their tips are later than its start.
+At first their epoch numbers sufficed, so one lagging node and f liars could make it delete real epochs (found by a model, by reading). A member keeps that, and its `/readyz` names the cause.
 `membership join` compares transitions by their results. It replaces those of an emptied node, and refuses a node that has data of other or later epochs. No peer message has changed.
 
 **What remains the operators' task:** An emptied member still shows its transition to the consensus nodes, because it proves a later seal (I18). More than f of one role therefore take restored

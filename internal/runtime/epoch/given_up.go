@@ -31,12 +31,17 @@ type givenUpCheck struct {
 func (s *Supervisor) startGivenUpCheck() {
 	if s.givenUp.isAsked == nil {
 		s.givenUp = givenUpCheck{epoch: s.Committee.Epoch, isAsked: map[peer.ID]bool{}, hasDiverged: map[peer.ID]bool{}}
-		s.addRoute(node.Route{
-			Spec: new(protocol.ChainStatus).Spec(), Senders: []peer.Role{peer.Consensus}, New: func() node.Message { return &protocol.ChainStatus{} },
-		})
+		s.addStatusRoute()
 		s.startGivenUpRound()
 		node.Repeat(s.env, silenceTimeout, s.startGivenUpRound)
 	}
+}
+
+// addStatusRoute lets requestStatus get an answer, whatever the role accepts.
+func (s *Supervisor) addStatusRoute() {
+	s.addRoute(node.Route{
+		Spec: new(protocol.ChainStatus).Spec(), Senders: []peer.Role{peer.Consensus}, New: func() node.Message { return &protocol.ChainStatus{} },
+	})
 }
 
 // isStale reports whether the running role knows no recent block.
@@ -79,16 +84,21 @@ func (s *Supervisor) queryConsensusNodes(nodeCount int) {
 	}
 }
 
-// requestEarlierStatus asks sender, which is in epoch, for one ChainStatus.
+// requestStatus asks recipient, which is in epoch, for one ChainStatus.
+func (s *Supervisor) requestStatus(recipient peer.ID, epoch uint64) {
+	s.sendLimited(&Envelope{Message: &protocol.Subscribe{}, Epoch: epoch}, epoch, recipient)
+}
+
 func (s *Supervisor) requestEarlierStatus(sender peer.ID, epoch uint64) {
 	if s.givenUp.isAsked[sender] && epoch < s.Committee.Epoch {
-		s.sendLimited(&Envelope{Message: &protocol.Subscribe{}, Epoch: epoch}, epoch, sender)
+		s.requestStatus(sender, epoch)
 	}
 }
 
 func (s *Supervisor) checkEarlierStatus(sender peer.ID, envelope *Envelope) {
 	if status, isStatus := envelope.Message.(*protocol.ChainStatus); isStatus {
 		s.checkOpenTime(sender, envelope.Epoch, status.Tip.GetOpenTimeMs())
+		s.compareRetainedEnd(sender, envelope.Epoch, status.Tip.GetOpenTimeMs())
 	}
 }
 
@@ -99,11 +109,15 @@ func (s *Supervisor) checkEarlierTransition(sender peer.ID, notice *transitionNo
 	}
 }
 
+// hasEndedBefore reports whether the node has left epoch with a block that is earlier than timeMs.
+func (s *Supervisor) hasEndedBefore(epoch, timeMs uint64) bool {
+	return epoch < s.Committee.Epoch && getLastResult(s.Committee.FindByEpoch(epoch+1).Transition).TimeMs < timeMs
+}
+
 // checkOpenTime handles the claim that the ledger of sender has a block of epoch with timeMs.
 func (s *Supervisor) checkOpenTime(sender peer.ID, epoch, timeMs uint64) {
 	c := &s.givenUp
-	if !c.isAsked[sender] || c.hasDiverged[sender] || epoch >= s.Committee.Epoch ||
-		timeMs <= getLastResult(s.Committee.FindByEpoch(epoch+1).Transition).TimeMs {
+	if !c.isAsked[sender] || c.hasDiverged[sender] || !s.hasEndedBefore(epoch, timeMs) {
 		return
 	}
 	if c.hasDiverged[sender] = true; !s.hasHonestMember(c.hasDiverged) {

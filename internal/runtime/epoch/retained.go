@@ -25,7 +25,7 @@ type retainedCheck struct {
 	confirmedEpoch uint64
 	// holders and conflicts map an epoch to the members that have the same transition from it, or another one.
 	holders, conflicts map[uint64]map[peer.ID]bool
-	// earlierNodes are consensus nodes that have not reached epoch.
+	// earlierNodes holds the consensus nodes that have not reached epoch, and is true for those that have continued theirs beyond its end.
 	earlierNodes map[peer.ID]bool
 	// queryCount counts the queries since confirmedEpoch has risen, and roleQueryCount is its highest value.
 	queryCount, roleQueryCount int
@@ -37,6 +37,7 @@ func (s *Supervisor) startRetainedCheck(epoch uint64, epochs RetainedEpochs) {
 			RetainedEpochs: epochs, epoch: epoch,
 			holders: map[uint64]map[peer.ID]bool{}, conflicts: map[uint64]map[peer.ID]bool{}, earlierNodes: map[peer.ID]bool{},
 		}
+		s.addStatusRoute()
 		s.queryRetained(s.retained)
 	}
 }
@@ -98,9 +99,25 @@ func addMember(membersByEpoch map[uint64]map[peer.ID]bool, epoch uint64, id peer
 	membersByEpoch[epoch][id] = true
 }
 
-// recordPeerEpoch makes a gateway drop an epoch that the consensus nodes lack. A member keeps it, as evidence of a later seal (I18).
+// recordPeerEpoch makes a gateway ask a consensus node that lacks a retained epoch for its tip. A member keeps that epoch,
+// as evidence of a later seal (I18).
 func (s *Supervisor) recordPeerEpoch(sender peer.ID, epoch uint64) {
 	if r := s.retained; r != nil && s.env.Self().Role == peer.Gateway && sender.Role == peer.Consensus && epoch < r.epoch {
+		if _, isRecorded := r.earlierNodes[sender]; !isRecorded {
+			r.earlierNodes[sender] = false
+		}
+		s.requestStatus(sender, epoch)
+	}
+}
+
+// compareRetainedEnd drops the last retained epoch once more than f of earlierNodes have a block of an earlier epoch with a timeMs
+// after its end. A node that only lags has none.
+func (s *Supervisor) compareRetainedEnd(sender peer.ID, epoch, timeMs uint64) {
+	r := s.retained
+	if r == nil || epoch >= r.epoch || !s.hasEndedBefore(epoch, timeMs) {
+		return
+	}
+	if _, isRecorded := r.earlierNodes[sender]; isRecorded {
 		if r.earlierNodes[sender] = true; s.hasHonestMember(r.earlierNodes) {
 			s.discardEpochsAfter(r.epoch - 1)
 		}

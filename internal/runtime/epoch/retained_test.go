@@ -132,9 +132,21 @@ func TestEmptiedNodeComparesEachOfManyEpochs(t *testing.T) {
 }
 
 func TestEmptiedGatewayDiscardsEpochsThatConsensusNodesLack(t *testing.T) {
-	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
-	startNode(t, world, consensusID, executorID, first)
-	gateway := startEmptiedNode(world, peer.ID{Role: peer.Gateway}, endEpoch(t, endEpoch(t, first)))
+	first, world, tip := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{}), lateTip
+	world.AddNode(consensusID, func(env node.Env) error {
+		return NewSupervisor(env, Config{
+			Committee: first, NodeKey: identities[consensusID].NodeKey.Public(), Host: &testNode{},
+			StartRole: func(env node.Env, _ *protocol.Committee, _ protocol.Identity) error {
+				node.Handle(env, func(sender peer.ID, _ *protocol.Subscribe) { env.Send(&protocol.ChainStatus{Tip: tip}, sender) }, peer.Gateway)
+				return nil
+			},
+		}).Start()
+	})
+	gateway := startEmptiedNode(world, peer.ID{Role: peer.Gateway}, endEpochAt(t, endEpochAt(t, first, 10, endTimeMs), 20, endTimeMs+2))
+	world.RunFor(time.Minute)
+	require.EqualValues(t, 2, gateway.savedEpoch, "a lagging node has made the gateway discard an epoch")
+
+	tip = continuedTip
 	world.RunFor(time.Minute)
 	require.NoError(t, world.Err())
 	require.Equal(t, []*protocol.Committee{first}, gateway.started)
