@@ -137,7 +137,7 @@ func (t *transition) commitSteps(at position) (outcome protocol.Outcome, isCompl
 // operation, it counts in the unchangedCount of its keys, so that the lookahead runs further such transactions at once.
 func (t *transition) revertSteps(tx *transactionState, mark int) {
 	t.revertValues(mark)
-	t.lookahead.hasFailedChain = t.lookahead.hasFailedChain || tx.ChainLength > 1
+	t.lookahead.hasFailedAtomic = true
 	for step := range tx.visitOperations {
 		for written := range step.selectInputs(contract.AccessWrite) {
 			// A key that no step accessed must not enter the proof. The first entry of any other one restores the count.

@@ -56,6 +56,7 @@ func (t *transition) commitOperation(at position) (outcome protocol.Outcome, has
 	}
 	if run != nil {
 		t.chunks[at.chunk].digests = append(t.chunks[at.chunk].digests, run.digest)
+		t.countOmittedWrites(at.transaction, run)
 	}
 	return outcome, run != nil
 }

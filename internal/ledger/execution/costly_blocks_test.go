@@ -109,12 +109,46 @@ func TestFailingAtomicTransactionsOnSlidingSetsRunAtOnce(t *testing.T) {
 // addAtomicFailureLink adds a transaction that succeeds only if an earlier one, which names one of its drops, has failed.
 var addAtomicFailureLink = makeSlidingSets([2]uint64{34, 1}, [2]uint64{2, 2}, [2]uint64{17, 0})
 
+// addSparseAtomicFailureLink is addAtomicFailureLink with two steps, and three interleaved chains.
+var addSparseAtomicFailureLink = makeSlidingSets([2]uint64{0, 2}, [2]uint64{48, 0})
+
 func TestChainOfAtomicFailuresRunsInParallel(t *testing.T) {
-	work := newAdversary(t, 1, 4).countWork(t, addAtomicFailureLink, 4096)
+	for _, pattern := range []blockPattern{addAtomicFailureLink, addSparseAtomicFailureLink} {
+		work := newAdversary(t, 1, 4).countWork(t, pattern, 4096)
+		work.requireBounded(t)
+		require.LessOrEqual(t, work.rounds, 0.1, "rounds for each slot")
+	}
+}
+
+// addEarlyFailure adds a seal check, which gets no hedge, that fails before it accesses the key that all of them may write.
+func addEarlyFailure(a *adversary, _ uint64) {
+	a.addTransaction(adversaryStep{0, market.Operation{Kind: market.RevealPacks}})
+}
+
+// makeRepeatedLimits returns operations that set the limits of one key. All but the first of each repeatCount succeed without a write.
+func makeRepeatedLimits(repeatCount uint64) blockPattern {
+	return func(a *adversary, index uint64) {
+		a.addTransaction(adversaryStep{0, market.Operation{
+			Kind: market.AddLimitedKey, Key: p.MakeAccountKey(keys[1].Public()), Permissions: 2, DailyLimit: 1 + index/repeatCount,
+		}})
+	}
+}
+
+func TestOperationsThatOmitTheirWriteRunInParallel(t *testing.T) {
+	for name, pattern := range map[string]blockPattern{"early failures": addEarlyFailure, "repeated limits": makeRepeatedLimits(200)} {
+		work := newAdversary(t, 1, 4).countWork(t, pattern, 4096)
+		work.requireBounded(t)
+		require.LessOrEqual(t, work.rounds, 0.03, "rounds for each slot of %s", name)
+	}
+}
+
+// With the default work, 32 cores finish 3.5 runs for each slot of the largest block in about 2 s.
+func TestRareWritesOfOneKeyCauseFewRuns(t *testing.T) {
+	work := newAdversary(t, 1, 4).countWork(t, makeRepeatedLimits(64), 4096)
 	work.requireBounded(t)
 	var err error
-	if work.rounds > 0.1 {
-		err = fmt.Errorf("%.2f rounds for each slot, expected at most 0.1", work.rounds)
+	if work.runs > 3.5 {
+		err = fmt.Errorf("%.2f runs for each slot, expected at most 3.5", work.runs)
 	}
 	knownissue.ExpectFailure(t, err)
 }
@@ -146,6 +180,7 @@ var costlyPatterns = map[string]blockPattern{
 	"three sliding sets":                    slidingSets["three sliding sets"],
 	"chain of atomic failures":              addAtomicFailureLink,
 	"interleaved chains of atomic failures": makeSlidingSets([2]uint64{0, 2}, [2]uint64{0, 1}, [2]uint64{34, 0}, [2]uint64{19, 1}, [2]uint64{34, 2}),
+	"sparse chain of atomic failures":       addSparseAtomicFailureLink,
 	"chain of failures":                     addFailureLink,
 	"chain of failures beside invalid operations": func(a *adversary, index uint64) {
 		addFailureLink(a, index)
@@ -153,6 +188,8 @@ var costlyPatterns = map[string]blockPattern{
 		a.addTransaction(adversaryStep{0, createEdition(0)})
 	},
 	"readers of a price that each plan changes": addPriceChange,
+	"early failures":         addEarlyFailure,
+	"rare writes of one key": makeRepeatedLimits(64),
 }
 
 // addPriceChange adds a section in which an account that the previous one created changes a price, before purchases that read it. A

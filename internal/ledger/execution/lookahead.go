@@ -27,9 +27,9 @@ type lookahead struct {
 	// refutedPlanCount counts the plans that admitted or reran a transaction with wasRefused.
 	refutedPlanCount int
 	stalls           stallCounter
-	// hasFailedChain is set once an atomic transaction with a chain of steps has failed. It adds no depth, so congestion does not bound
-	// a series of them, and a hedge cannot guess what earlier steps write. Steps then assume that unresolved transactions fail.
-	hasFailedChain bool
+	// hasFailedAtomic is set once an atomic transaction has failed. It adds no depth, so congestion does not bound a series of steps
+	// that wait for such writers, and a hedge cannot guess what earlier steps write. Steps then assume that unresolved transactions fail.
+	hasFailedAtomic bool
 	// stepCount counts the operations that plans have admitted, and the runs that they have tested, until the driver resets it.
 	stepCount int
 }
@@ -228,7 +228,7 @@ func (t *transition) addWriter(p *plan, tx *transactionState) {
 // waitForWriters reports whether one of the inputs of tx with access blocks it. An unresolved step of its own transaction
 // always does. Other writers block only the first step that has the slot, because a write of that step resets unchangedCount.
 func (t *transition) waitForWriters(p *plan, tx *transactionState, access contract.Access) bool {
-	assumesFailures := tx.isStep && p.allowsHedging && t.lookahead.hasFailedChain
+	assumesFailures := tx.isStep && p.allowsHedging && t.lookahead.hasFailedAtomic
 	for target := range tx.selectInputs(access) {
 		current := t.getConflict(target)
 		if current.lastWriterIndex == p.index ||
@@ -239,6 +239,20 @@ func (t *transition) waitForWriters(p *plan, tx *transactionState, access contra
 		current.lastPassedIndex = p.index
 	}
 	return false
+}
+
+// countOmittedWrites raises the unchangedCount of the keys that the committed run of tx has declared and left alone, where
+// applyValidRun has not: it succeeded without the write, or failed before the access. Such runs add no depth, so a series of them
+// would run one at a time. The journal is bypassed, because it would add the key to the proof.
+func (t *transition) countOmittedWrites(tx *transactionState, run *contractRun) {
+	if t.lookahead.planID == 0 {
+		return
+	}
+	for written := range tx.selectInputs(contract.AccessWrite) {
+		if !run.hasAccessed(&written.key) || run.code == protocol.CodeNone && run.findWrite(&written.key) == nil {
+			written.unchangedCount++
+		}
+	}
 }
 
 func (t *transition) getConflict(target *slot) *conflict {
