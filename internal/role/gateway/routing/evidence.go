@@ -3,6 +3,8 @@ package routing
 import (
 	"slices"
 	"time"
+
+	"github.com/remint/remint/internal/protocol"
 )
 
 // suspicion describes the request that a retry replaces. It is zero for a first attempt.
@@ -19,11 +21,26 @@ const (
 	certifiedLater
 	isIdle
 	noEvidence
+	// missedProbe is evidence of the opposite.
+	missedProbe
 )
 
-// getEvidence rates a for a retry. If the failed request had a reply, replies and their absence prove nothing.
+// probeCandidates is called while a request is about to be late. Authors share machines and fail together, and a probe takes
+// only a round trip, so the others need not each be found by the timeout of a request.
+func (p *authorPool) probeCandidates() {
+	for _, a := range p.candidates {
+		if a.isAccepting && !a.isProbeOpen && p.env.Now().Sub(a.probedAt).Abs() >= timeoutMargin {
+			a.probedAt, a.isProbeOpen = p.env.Now(), true
+			p.env.Send(&protocol.SubmitRequest{}, a.id)
+		}
+	}
+}
+
+// getEvidence rates a for a request. If the failed request had a reply, replies and their absence prove nothing.
 func (p *authorPool) getEvidence(a *author, cause suspicion) evidence {
 	switch {
+	case a.isProbeOpen && p.env.Now().Sub(a.probedAt) > a.roundTrip+roundTripStep:
+		return missedProbe
 	case cause.sentAt.IsZero() || a.lastOrderedSentAt.After(cause.sentAt):
 		return orderedLater
 	case cause.isCertified:
@@ -48,5 +65,5 @@ func (p *authorPool) isDistantAndResponsive(a *author) bool {
 // canHedge reports whether any usable author has evidence against a general delay.
 func (p *authorPool) canHedge(cause suspicion) bool {
 	a := p.pickAuthor(cause)
-	return a != nil && p.getEvidence(a, cause) != noEvidence
+	return a != nil && p.getEvidence(a, cause) < noEvidence
 }

@@ -36,6 +36,9 @@ func (r *Router) checkRequests() {
 // leaves none with evidence. Only a request that stays unanswered ejects its author.
 func (r *Router) checkCertification(q *request, now time.Time) {
 	excess := now.Sub(q.sentAt).Abs() - r.pool.getTimeout(r.pool.certification, q.author)
+	if excess >= -timeoutMargin/2 && !q.isLate {
+		r.pool.probeCandidates()
+	}
 	if excess < 0 {
 		return
 	}

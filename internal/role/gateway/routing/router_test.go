@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -78,6 +80,25 @@ func TestReturningAuthorsDisplaceNone(t *testing.T) {
 	}
 	n.runLoad(3000, 5*time.Second)
 	require.ElementsMatch(t, expected, pool.candidates)
+}
+
+func TestOneLateRequestRevealsAllSilentAuthors(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	var failedAt, lastLostAt time.Time
+	n.world.After(2*time.Second, func() {
+		failedAt = n.world.Now()
+		for _, a := range n.routers[0].pool.candidates[:nearAuthorCount-2] {
+			n.behaviors[a.id.Index] = silent
+		}
+	})
+	n.world.AddObserver(func(_, to peer.ID, message node.Message) {
+		if request, isRequest := message.(*protocol.SubmitRequest); isRequest && len(request.Transactions) > 0 && n.behaviors[to.Index] == silent {
+			lastLostAt = n.world.Now()
+		}
+	})
+	n.runLoad(1000, 4*time.Second)
+	require.Positive(t, lastLostAt.Sub(failedAt))
+	require.LessOrEqual(t, lastLostAt.Sub(failedAt), certifyDelay+3*timeoutMargin/2)
 }
 
 func TestGeneralDelayCausesFewHedges(t *testing.T) {
