@@ -39,11 +39,11 @@ type verifierRecord struct {
 	workTime time.Duration
 	// isOnProbation lasts from an ejection until the next approval in time. No chunk counts on the verifier meanwhile.
 	isOnProbation bool
-	// The other fields are from the latest report. minOverdueAt is its overdueAt if it had announced the shortest gap.
-	minOverdueAt, overdueAt, silentAt time.Time
-	routes                            []protocol.ExecutorRoute
-	busyPercent                       uint8
-	check, backlog                    time.Duration
+	// The other fields are from the latest report. outageOverdueAt allows only the slack of the shortest gap.
+	outageOverdueAt, overdueAt, silentAt time.Time
+	routes                               []protocol.ExecutorRoute
+	busyPercent                          uint8
+	check, backlog                       time.Duration
 }
 
 // progress is the latest approval of a verifier.
@@ -112,17 +112,14 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 		return
 	}
 	record := &r.records[verifier]
-	record.overdueAt = now.Add(r.getReportTimeout(report))
-	record.minOverdueAt = now.Add(r.getReportTimeout(&protocol.VerifierReport{IsFrequent: true}))
+	gap, minGap := scheduling.GetReportGap(r.interval, report), scheduling.GetReportGap(r.interval, &protocol.VerifierReport{IsFrequent: true})
+	// Behind a backlog, a later detection costs little, and a wrong one much.
+	minTimeout := min(2*r.medianDelay, maxOverdueIntervals*r.interval)
+	record.overdueAt = now.Add(max(gap*overduePercent/100, minTimeout))
+	record.outageOverdueAt = now.Add(max(gap-minGap+minGap*overduePercent/100, minTimeout))
 	record.silentAt = record.overdueAt.Add(silenceMargins * r.interval / marginDivisor)
 	record.routes, record.busyPercent = report.Routes, min(report.BusyPercent, 100)
 	record.check, record.backlog = time.Duration(report.CheckMs)*time.Millisecond, time.Duration(report.BacklogMs)*time.Millisecond
-}
-
-// getReportTimeout returns the time after report at which the next one is overdue.
-func (r *roster) getReportTimeout(report *protocol.VerifierReport) time.Duration {
-	// Behind a backlog, a later detection costs little, and a wrong one much.
-	return max(scheduling.GetReportGap(r.interval, report)*overduePercent/100, min(2*r.medianDelay, maxOverdueIntervals*r.interval))
 }
 
 // recordApproval notes that verifier has approved a check at height, which isMissed if it was given up before. A check that is
@@ -190,19 +187,19 @@ type assessment struct {
 }
 
 // findSilent returns the silent verifiers, and the others whose report is overdue. One overdue report means little,
-// because saturated machines are often late. Many at once are an outage, and then all count as silent. So does a verifier
-// that has announced a longer gap, but owes a late check. It finds nobody while most reports are overdue, because the cause
-// is then probably this executor.
+// because saturated machines are often late. Many at once are an outage, and then all count as silent. A long gap then has no
+// more slack than a short one, or the verifiers that have announced it would be found only after the outage has been forgotten.
+// It finds nobody while most reports are overdue, because the cause is then probably this executor.
 func (r *roster) findSilent(now time.Time) (silent, overdue bitmap.Bitmap) {
-	var owing bitmap.Bitmap
+	var nearlyOverdue bitmap.Bitmap
 	for verifier := range r.records {
 		switch record := &r.records[verifier]; {
 		case now.After(record.silentAt):
 			silent.Set(verifier)
 		case now.After(record.overdueAt):
 			overdue.Set(verifier)
-		case now.After(record.minOverdueAt) && record.lateness > 0:
-			owing.Set(verifier)
+		case now.After(record.outageOverdueAt):
+			nearlyOverdue.Set(verifier)
 		}
 	}
 	if 2*silent.Union(overdue).Count() > len(r.records) {
@@ -214,9 +211,9 @@ func (r *roster) findSilent(now time.Time) (silent, overdue bitmap.Bitmap) {
 	if !now.Before(r.outageUntil) {
 		return silent, overdue
 	}
-	stopped := overdue.Union(owing)
+	stopped := overdue.Union(nearlyOverdue)
 	for verifier := range stopped.All() {
-		r.records[verifier].silentAt = r.records[verifier].minOverdueAt
+		r.records[verifier].silentAt = r.records[verifier].outageOverdueAt
 	}
 	return silent.Union(stopped), nil
 }

@@ -67,16 +67,17 @@ func TestManyOverdueVerifiersAreSilentAtOnce(t *testing.T) {
 	require.Equal(t, verifierCount/4, newTestRoster(t).countSilent(0, verifierCount/4))
 }
 
-func TestVerifierWithALongGapIsSilentInAnOutageIfItOwesALateCheck(t *testing.T) {
-	for overdueCount, expectedCount := range map[int]int{1: 0, verifierCount / 4: verifierCount/4 + 1} {
+func TestVerifierWithALongGapIsFoundWithTheOthersOfAnOutage(t *testing.T) {
+	for overdueCount, isOutage := range map[int]bool{1: false, verifierCount / 4: true} {
 		r := newTestRoster(t)
 		r.reportFrom(startTime, 0, protocol.VerifierReport{})
-		r.reportFrom(startTime, 2, protocol.VerifierReport{IsFrequent: true})
-		r.reportFrom(afterMs(110), 2+overdueCount, protocol.VerifierReport{IsFrequent: true})
-		r.records[0].lateness, r.records[verifierCount-1].lateness = time.Millisecond, time.Millisecond
-		silent, _ := r.findSilent(afterMs(110))
-		require.Equal(t, expectedCount, silent.Count())
-		require.Equal(t, expectedCount > 0, silent.Has(0))
+		r.reportFrom(startTime, 1, protocol.VerifierReport{IsFrequent: true})
+		for _, nowMs := range []int{110, 248, 249} {
+			r.reportFrom(afterMs(nowMs), 1+overdueCount, protocol.VerifierReport{IsFrequent: true})
+			silent, _ := r.findSilent(afterMs(nowMs))
+			require.Equal(t, isOutage, silent.Has(1), "nowMs=%d", nowMs)
+			require.Equal(t, isOutage && nowMs > 248, silent.Has(0), "nowMs=%d", nowMs)
+		}
 	}
 }
 
