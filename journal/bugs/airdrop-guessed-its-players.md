@@ -18,13 +18,30 @@ is lower than the count, or over one in 50 of the counted ones. Without that, mo
 **Failed attempts.** The first fix looked only at the rows above, and took `# banned,66` for a player. A second model tester had eight files mint for wrong accounts, such as one with its total below the header.
 The second fix missed a count if any account was lower, looked only at the last row of a list, and took `#2027-01-05,66` for a rank. A third model tester showed those with five files.
 
-**What stays.** `Ergebnis,120` can be a stale total or a player, with the same bytes, so no reader accepts all plain tables and refuses all summaries. A number that has none of the forms above, or is exempt, is an account.
-Only `--player-count` excludes that, and `TestOutdatedTotalIsNoPlayer` is expected to fail. Requiring it would break the guide's command, and requiring one column would not help, because a list can end with its sum too.
+**Why no structural rule exists.** A third attempt looked for a rule to replace these checks. Call a file *well-formed* if it is a list, or a header with rows, and each row has an account.
+
+1. Every well-formed file is some creator's true list of players, because a label is any text and every number below the account count is an account. The ledger cannot help for the same reason.
+2. Every well-formed file with two or more rows is also a shorter list with a summary, because an outdated total, or one of another range, is any number.
+3. So the files that can mint for a summary are exactly those of two or more rows that the reader accepts without further input. Refusing more files shrinks that set, and only refusing all of them empties it.
+4. `c;43` and `Ergebnis;126` have the same structure. A rule that ignores labels and values either accepts both, which is the first report, or refuses the guide's own file.
+
+The checks therefore stay. They only refuse, and never drop or add a row. With the true `--player-count`, a further row either repeats a player or changes the count, so the result is exact.
+
+**What stays.** Without `--player-count`, a summary gets an item if all of these hold:
+
+- Its cell of the account column has a whole number that is an account.
+- None of its cells has `total`, `subtotal`, `sum`, `count` or `average`, and its first does not begin like a comment.
+- That number is not the exact count, sum or average of all rows on one side of it, or is exempt as above. A rounded average, a median and an outdated total are examples.
+
+`TestOutdatedTotalIsNoPlayer` is expected to fail. Requiring `--player-count` would break the guide's command, and requiring one column would not help, because a list can end with its sum too.
+
+Three sample files were saved in 126 ways, with other delimiters, encodings, titles and number formats. None was misread. An emptied cell in a file of one column is a blank line, and is skipped.
+`4.101E+03` is refused, because a spreadsheet rounds that form.
 
 The import of the genesis accounts also took an account above the header for a title. That went unnoticed if it had the highest ID, and is now an error.
 
 **Tests.** `TestAmbiguousPlayerFilesAreRefused`, `TestSummaryIsRefusedUnderAnyLabel`, `TestExactSummaryIsRefusedInListsAndAmongLowAccounts`, `TestCommentedRowIsRefused`,
-`TestRandomPlayersRarelyNeedAPlayerCount`, `TestPlayerCountDecidesAnUnclearRow`, `TestPlayerFilesAsPeopleSaveThem`, `TestRangesOfAccountsAreNotTakenForTotals` and `TestImportNamesLineAndCause`.
+`TestRandomPlayersRarelyNeedAPlayerCount`, `TestPlayerCountDecidesAnUnclearRow`, `TestPlayerCountLetsNoFurtherRowAddAnAccount`, `TestPlayerFilesAsPeopleSaveThem`, `TestRangesOfAccountsAreNotTakenForTotals` and `TestImportNamesLineAndCause`.
 
 **Cost.** Of unsorted files with 300 random players, 14% are refused among 400 accounts, 6% among 3,000, and none of 2,100 among 6 million. No sorted one was.
 A file with comments needs an edit, and one with a player who looks like a comment or a total needs `--player-count`.

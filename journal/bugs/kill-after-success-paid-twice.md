@@ -18,8 +18,17 @@ The `unlink` is itself most of the window, because a signal that arrives during 
 **Fix.** The second variant. The next command that opens a record removes those that have ended.
 
 **What stays.** A kill can still fall between the store and `exit_group`. The test, which aims at that moment, hit it in 4 of 750 kills, and a raw system call did no better.
-A caller can also lose an exit code of 0, as `timeout` or a broken SSH connection does. No wallet can prevent the
-latter: a retry then has the same input and the same files as a second payment, which must pay. Only an idempotency key tells them apart.
+A caller can also lose an exit code of 0, as `timeout` or a broken SSH connection does.
+
+**Why no fix exists without a key.** Assume that a command which exits with 0 has paid, and that the same command after it pays again, as a script of two equal payments requires.
+
+1. In run A, the wallet pays and exits with 0. The caller repeats the command for a second payment, which must pay.
+2. In run B, the wallet executes the same instructions, and is killed after the last one before `exit_group`. The caller repeats the command as a retry, which must not pay.
+3. `exit_group` changes no file and nothing on the ledger. The second command thus has the same arguments, files and ledger in both runs, and does the same. It is wrong in one.
+
+Moving the end of the record does not change step 3. A second process that outlives the wallet and records its exit status would, but a kill of all processes of the job ends it too.
+It also cannot see run C, in which the wallet exits with 0 and the caller never learns that. C equals A in everything outside the caller, so only the caller can supply the difference, and that is an idempotency key.
+Dropping the assumption means that every equal payment fails until the caller acknowledges the first, which breaks each script that pays the same amount twice.
 
 **Tests.** `TestRecordOfAPaymentLastsUntilTheExit`, and `TestKillAfterThePrintedSuccessPaysOnce`, which is allowed to fail.
 

@@ -161,6 +161,23 @@ func TestPlayerCountDecidesAnUnclearRow(t *testing.T) {
 	}
 }
 
+func TestPlayerCountLetsNoFurtherRowAddAnAccount(t *testing.T) {
+	players := []uint64{41, 57, 143}
+	rows := []string{"a;41", "b;57", "c;143"}
+	for value := range uint64(300) {
+		for index := range len(rows) + 1 {
+			text := "name;account\n" + strings.Join(slices.Insert(slices.Clone(rows), index, fmt.Sprint("Ergebnis;", value)), "\n")
+			accounts, err := parsePlayers(strings.NewReader(text), "", uint64(len(players)))
+			if slices.Contains(players, value) {
+				require.Equal(t, players, sortDistinct(accounts), text)
+			} else {
+				require.ErrorContains(t, err, "has 4 distinct accounts", text)
+			}
+		}
+	}
+}
+
+// The file has the same bytes if the holder of account 141 is named Ergebnis.
 func TestOutdatedTotalIsNoPlayer(t *testing.T) {
 	var checkErr error
 	if players, err := parsePlayers(strings.NewReader("name;account\na;41\nb;57\nErgebnis;141\n"), "", 0); err == nil {
