@@ -158,12 +158,14 @@ func TestReplayGetsTheEventsOfAGapThatIsFilledLater(t *testing.T) {
 }
 
 // countMigratedDeliveries returns the number of events that an endpoint of schema version 1 gets of a gap before its start.
-// The statement changeGaps runs before the migration.
-func countMigratedDeliveries(t *testing.T, changeGaps string) int {
+// statements run before the migration.
+func countMigratedDeliveries(t *testing.T, statements ...string) int {
 	load, server, endpoint := newMarketTraffic(t, 20), postgrestest.Start(t), startReceiver(t, acceptAll)
 	index := load.buildIndexWithGap(server, makeEndpoint(t, "shop", endpoint.URL, ""))
 	server.RevertIndexSchema()
-	server.Query(changeGaps)
+	for _, statement := range statements {
+		server.Query(statement)
+	}
 	load.setMissing()
 	load.startIndex(index)
 	server.WaitUntil("NOT EXISTS (SELECT FROM gaps)")
@@ -175,10 +177,19 @@ func TestMigratedEndpointGetsNoEventOfAdjacentGapsFromTheGenesis(t *testing.T) {
 	require.Zero(t, countMigratedDeliveries(t, "INSERT INTO gaps VALUES (1, 1)"))
 }
 
+// The gateway has the gap's heights during the migration, so no later statement could precede the delivery.
+func TestMigrationKeepsAStatedStartHeight(t *testing.T) {
+	t.Parallel()
+	const addColumn = "ALTER TABLE remint.webhooks ADD start_height bigint"
+	require.Zero(t, countMigratedDeliveries(t, addColumn, "UPDATE remint.webhooks SET start_height = height WHERE name = 'shop'"))
+	require.Positive(t, countMigratedDeliveries(t, addColumn))
+}
+
+// The database is the same if the endpoint began at height 1, and then those events are due.
 func TestMigratedEndpointGetsNoEventOfAnEarlierGap(t *testing.T) {
 	t.Parallel()
 	var err error
-	if eventCount := countMigratedDeliveries(t, "SELECT"); eventCount > 0 {
+	if eventCount := countMigratedDeliveries(t); eventCount > 0 {
 		err = fmt.Errorf("the endpoint got %d events from before its start, expected 0", eventCount)
 	}
 	knownissue.ExpectFailure(t, err)

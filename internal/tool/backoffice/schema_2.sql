@@ -10,10 +10,13 @@ CREATE TABLE remint.chained_results (height bigint PRIMARY KEY, result_id bytea 
 -- An endpoint began after start_height. Its cursor passed late_heights before they had their events, of which it has
 -- acknowledged those of late_height up to late_position.
 ALTER TABLE webhooks
-    ADD start_height bigint NOT NULL DEFAULT 0,
+    ADD IF NOT EXISTS start_height bigint,
     ADD late_heights int8multirange NOT NULL DEFAULT '{}',
     ADD late_height bigint NOT NULL DEFAULT 0,
     ADD late_position integer NOT NULL DEFAULT 0;
--- Version 1 did not record where an endpoint began. A gap from the genesis on precedes every endpoint.
+-- Version 1 did not record where an endpoint began, so an operator may have added start_height (docs/back-office.md).
+-- Without it, only a gap from the genesis on is known to precede the endpoint.
 UPDATE webhooks SET start_height = coalesce((SELECT upper(span) - 1
-    FROM unnest((SELECT range_agg(int8range(from_height, to_height, '[]')) FROM gaps)) span WHERE lower(span) = 1), 0);
+    FROM unnest((SELECT range_agg(int8range(from_height, to_height, '[]')) FROM gaps)) span WHERE lower(span) = 1), 0)
+WHERE start_height IS NULL;
+ALTER TABLE webhooks ALTER start_height SET NOT NULL, ALTER start_height SET DEFAULT 0;
