@@ -97,13 +97,13 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 func (c *Client) FindOrOpenAccount(
 	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
 ) (uint64, error) {
-	return c.findOrOpenAccount(ctx, payer, payerKey, newKey, searchIndex)
+	return c.findOrOpenAccount(ctx, payer, payerKey, newKey, searchAllHolders)
 }
 
 // SignUpNewKey is FindOrOpenAccount for a key that its holder has added to no account, such as that of a new player. An account
 // that has added newKey is then a stranger's, so it causes no UnlinkedKeyError, and no gateway's index is needed.
 func (c *Client) SignUpNewKey(ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey) (uint64, error) {
-	return c.findOrOpenAccount(ctx, payer, payerKey, newKey, searchState)
+	return c.findOrOpenAccount(ctx, payer, payerKey, newKey, searchOldHolders)
 }
 
 func (c *Client) findOrOpenAccount(ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey, search keySearch) (uint64, error) {

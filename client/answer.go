@@ -70,9 +70,9 @@ type Answer struct {
 	dropRecord   []byte
 	// keyValues holds the state values of a QueryKeys.
 	keyValues [][]byte
-	// keyHolderCount is the answer to queryKeyHolder, and keyStatus that to queryKeyStatus.
-	keyHolderCount uint64
-	keyStatus      *market.KeyStatus
+	// keyHolder and keyHolderCount are the answer to queryKeyHolder, and keyStatus that to queryKeyStatus.
+	keyHolder, keyHolderCount uint64
+	keyStatus                 *market.KeyStatus
 }
 
 // GetDropRecord returns the read-only state value from which Drop was decoded.
@@ -214,6 +214,6 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 		return err
 	}
 	var err error
-	_, answer.keyHolderCount, err = contract.DecodeListElement(values[0], 0)
+	answer.keyHolder, answer.keyHolderCount, err = contract.DecodeListElement(values[0], q.id)
 	return err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 // migrationPollInterval separates the reads of a call that waits for the migration of keys.
 const migrationPollInterval = 500 * time.Millisecond
 
-// maxListedAccounts bounds the proofs of one sign-up, so that neither a gateway nor former holders of the key can prevent it.
+// maxListedAccounts bounds the proofs for one list of a sign-up, so that neither a gateway nor former holders of the key can prevent it.
 const maxListedAccounts = 64
 
 // ErrKeysNotMigrated reports that the state cannot yet prove that a key has no account. That needs rules version 6 and the
@@ -41,15 +42,15 @@ type keySearch int
 const (
 	// searchLink returns no account.
 	searchLink keySearch = iota
-	// searchState checks the accounts that the state lists for the key. No stranger can add to those under rules version 6.
-	searchState
-	// searchIndex also checks those that a gateway's index lists.
-	searchIndex
+	// searchOldHolders checks the accounts that had the key in the genesis or before rules version 6. No stranger can add to those.
+	searchOldHolders
+	// searchAllHolders also checks those that have added the key since.
+	searchAllHolders
 )
 
 // CheckKeyIsUnused returns the UnlinkedKeyError or ErrKeysNotMigrated that FindOrOpenAccount would return for key.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	_, err := c.findKeyLink(ctx, key, searchIndex)
+	_, err := c.findKeyLink(ctx, key, searchAllHolders)
 	return err
 }
 
@@ -67,10 +68,22 @@ func (c *Client) findKeyLink(ctx context.Context, key AccountKey, search keySear
 	} else if old != nil {
 		holders = append(holders, old.Account)
 	}
-	if err := c.checkHolders(ctx, key, holders); err != nil || status.LinkedAccount != nil || search != searchIndex {
+	if err := c.checkHolders(ctx, key, holders); err != nil || status.LinkedAccount != nil || search != searchAllHolders {
 		return status.LinkedAccount, err
 	}
-	// The state does not lead from a key to an account that got it under rules version 6 or later, but a gateway's index does.
+	return nil, c.checkLaterHolders(ctx, key)
+}
+
+// checkLaterHolders is checkHolders for the accounts that got key without its signature. The state lists them from rules
+// version 7 on. Only a gateway's index has those of version 6, and can pass over many former holders.
+func (c *Client) checkLaterHolders(ctx context.Context, key AccountKey) error {
+	holders, err := c.readKeyHolders(ctx, key)
+	if err != nil {
+		return fmt.Errorf("read the holders of key %s: %w", key, err)
+	}
+	if err := c.checkHolders(ctx, key, holders); err != nil {
+		return err
+	}
 	request := &remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: &remintv1.Page{Limit: maxListedAccounts}}
 	listed, err := requestPage(ctx, c, storefront.ListKeyAccounts, request, func(response *remintv1.ListKeyAccountsResponse) (Page[uint64], error) {
 		if len(response.Accounts) > maxListedAccounts {
@@ -79,9 +92,27 @@ func (c *Client) findKeyLink(ctx context.Context, key AccountKey, search keySear
 		return Page[uint64]{Rows: response.Accounts, IndexedHeight: response.IndexedHeight}, nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list the accounts of key %s: %w", key, err)
+		return fmt.Errorf("list the accounts of key %s: %w", key, err)
 	}
-	return nil, c.checkHolders(ctx, key, listed.Rows)
+	return c.checkHolders(ctx, key, listed.Rows)
+}
+
+// readKeyHolders returns the first maxListedAccounts of the state's list of the holders of key.
+func (c *Client) readKeyHolders(ctx context.Context, key AccountKey) ([]uint64, error) {
+	head, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key})
+	if err != nil || head.keyHolderCount == 0 {
+		return nil, err
+	}
+	var queries []Query
+	for index := uint64(1); index < min(head.keyHolderCount, maxListedAccounts); index++ {
+		queries = append(queries, Query{kind: queryKeyHolder, key: key, id: index})
+	}
+	answers, errs := c.readEach(ctx, queries)
+	holders := []uint64{head.keyHolder}
+	for _, answer := range answers {
+		holders = append(holders, answer.keyHolder)
+	}
+	return holders, cmp.Or(errs...)
 }
 
 // checkHolders returns an UnlinkedKeyError for the first of accounts for which key provably can sign.

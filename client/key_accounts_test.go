@@ -337,16 +337,65 @@ func TestNeitherFalseListsNorFormerHoldersPreventASignUp(t *testing.T) {
 }
 
 func TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey(t *testing.T) {
-	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
-	f.submitOperation(5, client.AddKey(key))
-	f.client = openClient(t, f.ledger, f.startListingGateway())
-	var checkErr error
-	if account, err := f.signUp(key); err == nil && account != 5 {
-		checkErr = fmt.Errorf("the key of account 5 has opened account %d", account)
+	for _, genesisRules := range []protocol.RulesVersion{protocol.Rules5, protocol.Rules6, protocol.LatestRules} {
+		f := newSignUpFixture(t, genesisRules, true)
+		f.client = openClient(t, f.ledger, f.startListingGateway())
+		f.ledger.ActivateRules(protocol.LatestRules)
+		keys, shared := f.giveKeys(5), generateAccountKey()
+		for formerHolder := range uint64(3) {
+			f.submitOperation(formerHolder, client.AddKey(shared))
+			f.submitOperation(formerHolder, client.RemoveKey(shared))
+		}
+		f.submitOperation(9, client.AddKey(shared))
+		f.finishMigration()
+		f.requireUnlinked(shared, 9)
+		for index, key := range keys {
+			accountKey := client.MakeAccountKey(key.Public())
+			f.requireUnlinked(accountKey, 5+uint64(index))
+			account, err := f.client.SignUpNewKey(makeContext(t), 1, f.deriveKey(1), accountKey)
+			require.NoError(t, err)
+			require.EqualValues(t, ledgertest.AccountCount+index, account)
+			f.requireAccount(accountKey, account)
+		}
 	}
-	knownissue.ExpectFailure(t, checkErr)
 }
 
+func TestIndexFindsAnAccountBehindManyFormerHolders(t *testing.T) {
+	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
+	for account := range uint64(64) {
+		f.submitOperation(account, client.AddKey(key))
+		f.submitOperation(account, client.RemoveKey(key))
+	}
+	f.submitOperation(100, client.AddKey(key))
+	f.client = openClient(t, f.ledger, f.startListingGateway(100))
+	f.requireUnlinked(key, 100)
+}
+
+// checkNoSecondAccount returns an error if the sign-up of key returns another account than holder.
+func (f *signUpFixture) checkNoSecondAccount(key client.AccountKey, holder uint64) error {
+	if account, err := f.signUp(key); err == nil && account != holder {
+		return fmt.Errorf("the key of account %d has signed in to account %d", holder, account)
+	}
+	return nil
+}
+
+func TestOmittingGatewayOpensNoSecondAccountForAKeyOfRules6(t *testing.T) {
+	f, key := newSignUpFixture(t, protocol.Rules6, true), generateAccountKey()
+	f.submitOperation(5, client.AddKey(key))
+	f.ledger.ActivateRules(protocol.LatestRules)
+	f.client = openClient(t, f.ledger, f.startListingGateway())
+	knownissue.ExpectFailure(t, f.checkNoSecondAccount(key, 5))
+}
+
+// The ledger has the same transactions if account 5 is a stranger's, and the key's holder has registered with SignUpNewKey.
+func TestStrangerOpensNoSecondAccountForAnUnlinkedKey(t *testing.T) {
+	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
+	f.submitOperation(5, client.AddKey(key))
+	f.submitOperation(6, client.OpenAccount(key))
+	knownissue.ExpectFailure(t, f.checkNoSecondAccount(key, 5))
+}
+
+// The ledger has the same transaction if account 5 belongs to the key's holder, who must get no second account.
 func TestStrangerFailsNoDefaultSignUp(t *testing.T) {
 	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
 	f.submitOperation(5, client.AddKey(key))

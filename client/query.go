@@ -92,7 +92,7 @@ func (q Query) makeMessage() *remintv1.Query {
 	case queryKeyLink:
 		return &remintv1.Query{Target: &remintv1.Query_KeyLink{KeyLink: q.key.Bytes()}}
 	case queryKeyHolder:
-		return &remintv1.Query{Target: &remintv1.Query_KeyHolder{KeyHolder: &remintv1.KeyHolderID{Key: q.key.Bytes()}}}
+		return &remintv1.Query{Target: &remintv1.Query_KeyHolder{KeyHolder: &remintv1.KeyHolderID{Key: q.key.Bytes(), Index: q.id}}}
 	case queryKeyStatus:
 		target := &remintv1.KeyStatusID{Key: q.key.Bytes(), GenesisBucket: q.getKeyBucket()}
 		return &remintv1.Query{Target: &remintv1.Query_KeyStatus{KeyStatus: target}}
@@ -141,7 +141,7 @@ func (q Query) makeKeys() []state.Key {
 	case queryKeyLink:
 		return []state.Key{market.MakeKeyLinkKey(q.key)}
 	case queryKeyHolder:
-		return []state.Key{market.MakeKeyHolderKey(q.key, 0)}
+		return []state.Key{market.MakeKeyHolderKey(q.key, q.id)}
 	case queryKeyStatus:
 		return market.ListKeyStatusKeys(q.key, q.getKeyBucket())
 	case queryMigration:

@@ -140,7 +140,7 @@
 //	2      set      66     0       Set
 //	2      drop     128    serial  Counters, from the first change after the mint
 //	3      136 bits of a reference's hash  Payment
-//	4      64 bits of a key's hash, 0, index  an account that got that key under rules version 5: contract.MakeListElementKey
+//	4      64 bits of a key's hash, 0, index  an account that got that key under rules version 5, or from 7 on: contract.MakeListElementKey
 //	6      bucket   0      0       the keys of a development genesis: MakeKeyBucketKey
 //	140    buyer    0      offer   Offer, until it is accepted or canceled
 //	141    drop     0      serial  Auction, until it is settled

@@ -18,7 +18,8 @@ var holderCounterKey = protocol.MakeAccountKey(contract.NoPrimaryKey)
 
 // MakeKeyHolderKey returns the state key of the element with index in the list of the holders of key. Under protocol.Rules5,
 // an account is appended whenever it gets key as an unlimited one, unless that links key. So the list proves that no other account
-// got key. Keys whose hashes collide share a list, which only makes it longer.
+// got key. From protocol.Rules7 on, the list grows again by each recordKeyHolder. Keys whose hashes collide share a list, which
+// only makes it longer.
 func MakeKeyHolderKey(key protocol.AccountKey, index uint64) state.Key {
 	return makeKeyHolderKey(hashKeyHolders(key), index)
 }
@@ -39,12 +40,14 @@ func declareNewKey(d *contract.Declaration, sender uint64, o Operation) {
 	d.AddInput(contract.MakeMigrationKey(), contract.AccessRead)
 }
 
-// recordKeyHolder records that the sender has got key without its signature. From protocol.Rules6 on, that only keeps the
+// recordKeyHolder records that the sender has got key without its signature. Under protocol.Rules6, that only keeps the
 // migration from taking key for an old one.
 func (c runContext) recordKeyHolder(key protocol.AccountKey) {
+	if c.Rules == protocol.Rules5 || c.Rules >= protocol.Rules7 {
+		c.AppendElement(MakeKeyHolderKey(key, 0), c.sender)
+	}
 	switch {
 	case c.Rules == protocol.Rules5:
-		c.AppendElement(MakeKeyHolderKey(key, 0), c.sender)
 		c.Increase(MakeKeyLinkKey(holderCounterKey), 1)
 	case c.Rules >= protocol.Rules6 && contract.IsMigrationRunning(c.Host):
 		c.Increase(makeNewKeyKey(c.sender, key), 1)

@@ -152,7 +152,10 @@ func TestEffects(t *testing.T) {
 				market.MakeKeyLinkKey(p.MakeAccountKey(newKey)): contract.EncodeCounter(5),
 			}},
 		"rotate_key": {buyer, market.Operation{Kind: market.RotateKey, PublicKey: newKey}, 0,
-			values{accountKey(buyer): contract.Account{PublicKey: newKey, Balance: 99}.Encode()}},
+			values{
+				accountKey(buyer): contract.Account{PublicKey: newKey, Balance: 99}.Encode(),
+				market.MakeKeyHolderKey(p.MakeAccountKey(newKey), 0): contract.EncodeListElement(buyer, 0, 1),
+			}},
 		"create_drop": {buyer, market.Operation{Kind: market.CreateDrop, Drop: math.MaxUint64, Supply: 1, Price: 2, Limit: 3, RoyaltyBps: 10_000, StartTimeMs: 4, Metadata: []byte("m")}, 0,
 			values{market.MakeDropKey(math.MaxUint64): market.Drop{Creator: buyer, Supply: 1, Price: 2, Limit: 3, RoyaltyBps: 10_000, StartTimeMs: 4, Metadata: []byte("m")}.Encode()}},
 		"buy_drop at every bound": {buyer, market.Operation{Kind: market.BuyDrop, Drop: openDrop}, 3, values{

@@ -35,6 +35,7 @@ const (
 	// Rules7 has the operations and transaction formats of Rules6. A chunk writes each of its log records, even one that
 	// would equal the record that it replaces. A bid cannot enter the successor of a void auction, and an offer for a burned item fails.
 	// A repetition of AddLimitedKey keeps the key's orders, and one of a change of the recovery key keeps its time.
+	// The state again lists the accounts that get a key without its signature.
 	Rules7
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules7

@@ -15,21 +15,32 @@ A second model tester showed that this question fails the guide's sign-up on eve
 player's key send the same transaction, so no call that has only the key can answer both correctly. The caller knows which case it has: the player is either registering or signing in. `SignUpNewKey` and
 the SDK's `isNewKey` state the former, and read only the state, which no stranger's `add_key` reaches. The guide registers that way. The default stays the error, because a second account can receive a payment, and an error loses nothing.
 
+**A proof under rules version 7.** The gateway's list could omit the account. Rules version 7 therefore appends to the state's list of holders again, as version 5 did. The three operations
+still declare that key, so no earlier outcome changes, and gateways already answer its query. A sign-up proves the first 64 elements. It then asks the index as before, for the keys of version 6
+and for longer lists. Reading a longer list whole would let former holders [block a sign-up](long-holder-list-times-out.md). An earlier attempt had rejected this option, because it expected a new input.
+
 These options were only reasoned about:
 
 | Option | Why not |
 |---|---|
 | Ask every gateway, and follow each list to its end | One gateway could [fail sign-ups](one-gateway-failed-sign-ups.md), and former holders could [block one](long-holder-list-times-out.md). One page of 64 bounds both. |
-| Record the first holder in the state under new rules | It is the only way to a proof, but misses every key that rules version 6 has added. A declaration also has no rules version, so the new input would change which older transactions are `congested`. |
+| Treat a key that this process has generated as new | A new phone generates its key, the old device adds it, and the phone signs in. |
+| Let `add_key` succeed but stay pending until the key signs | The sign-up still sees one pending holder in both cases. |
 | Require the added key's signature under new rules | It would remove the ambiguity for later keys, but breaks every program that adds a key by its public key, and leaves those of rules version 6. |
 | Ask also for a key whose link is unsigned | Every sign-in would need a list, and a stranger could question the sign-in of every existing player. |
 
-**What stays.** Until its `link_key`, the account of such a key is hidden by a gateway that omits it, by more former holders than a gateway checks for one page, or by a stranger's `open_account`. The key then finds an
-empty account that only it controls, and `link_key` still moves it. `TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey` is expected to fail. So is `TestStrangerFailsNoDefaultSignUp`:
-a program that states nothing gets the error after a stranger's `add_key`.
+**Why the two requirements conflict.** In case A, the holder of key K adds it to their own account 5 from another device, which knows only the public key. In case B, a stranger with account 5 does so.
+The transaction, the state and the arguments of `findOrOpenAccount` are equal, so the result is. A allows only account 5 or an error, and B only a new account. No rules separate them while an `add_key`
+without K's signature succeeds. The error is the safer result: it names the account and can be answered, whereas a second account can receive payments unnoticed. `TestStrangerFailsNoDefaultSignUp` is expected to fail.
+
+If somebody then sends `open_account` for K, the cases are again equal. In A it is a stranger's, and the sign-in should fail. In B it is the player's registration with `isNewKey`, and the sign-in must succeed.
+The clients return the new account, because otherwise one `add_key` would fail every later sign-in of that player. `TestStrangerOpensNoSecondAccountForAnUnlinkedKey` is expected to fail.
+
+**What else stays.** A gateway can still omit an account that got the key under rules version 6, or after 64 other holders. `TestOmittingGatewayOpensNoSecondAccountForAKeyOfRules6` is expected to fail.
+In every case the key finds an empty account that only it controls, and `link_key` still moves it.
 
 **Tests.** `TestUnlinkedKeyOpensNoSecondAccount`, `TestKeyFromAnAtomicTransactionOpensNoSecondAccount`, `TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount` and their twin in
-`network.test.ts` are restored. `TestNewKeySignsInToItsAccount`, `TestNewKeyGetsNoSecondAccount` and `TestNeitherFalseListsNorFormerHoldersPreventASignUp` cover the rest.
+`network.test.ts` are restored. `TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey`, `TestIndexFindsAnAccountBehindManyFormerHolders`, `TestNewKeySignsInToItsAccount`, `TestNewKeyGetsNoSecondAccount` and `TestNeitherFalseListsNorFormerHoldersPreventASignUp` cover the rest.
 `TestKeyThatAnAccountGetsAfterTheActivationAffectsNoSignUp` asserts its earlier accounts for `SignUpNewKey`.
 
-**Cost.** The first sign-up of a key takes one more request, and needs a gateway whose index is current. The wallet's three commands take one more transaction and fee.
+**Cost.** The first sign-up of a key takes two more requests, and needs a gateway whose index is current. Each added key takes an entry of the state for good. The wallet's three commands take one more transaction and fee.

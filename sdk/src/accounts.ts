@@ -4,11 +4,11 @@ import { InvalidProofError, KeysNotMigratedError, UnlinkedKeyError } from "./err
 import type { Session } from "./network/session.js";
 import { waitForDelay, type Deadline } from "./network/timing.js";
 import type { Genesis } from "./protocol/genesis.js";
-import { queryHasHolders, queryKeyLink, queryKeys, queryKeyStatus, type KeyStatus } from "./protocol/keyring.js";
+import { queryKeyHolder, queryKeyLink, queryKeys, queryKeyStatus, type KeyStatus } from "./protocol/keyring.js";
 
 /** Separates the reads of a call that waits for the migration of keys. */
 const MIGRATION_POLL_INTERVAL_MS = 500;
-/** Bounds the proofs of one sign-up, so that neither a gateway nor former holders of the key can prevent it. */
+/** Bounds the proofs for one list of a sign-up, so that neither a gateway nor former holders of the key can prevent it. */
 const MAX_LISTED_ACCOUNTS = 64;
 
 /** Reports, with a proof, whether publicKey can sign for account. */
@@ -44,14 +44,14 @@ export async function findAccount(
 /**
  * Returns the account to which publicKey is linked, or null if it may open one. Anybody can open an
  * account for publicKey, so that link does not hide an older account. For a key without a link, search selects
- * the accounts to check: none, those that the state lists, or also those that a gateway's index lists.
+ * the accounts to check: none, those that had it in the genesis or before rules version 6, or also the later ones.
  */
 export async function findKeyLink(
   session: Session,
   deadline: Deadline,
   genesis: Genesis,
   publicKey: string,
-  search: "link" | "state" | "index" = "index",
+  search: "link" | "oldHolders" | "allHolders" = "allHolders",
 ): Promise<bigint | null> {
   const isLookup = search === "link";
   const status = await waitForKeyStatus(session, deadline, genesis, publicKey, isLookup);
@@ -59,9 +59,23 @@ export async function findKeyLink(
   if ((isLookup && linkedAccount === null) || hasFinalLink(status, genesis)) return linkedAccount;
   if (oldHolder?.hasOthers) throw new UnlinkedKeyError(publicKey, oldHolder.account);
   await checkHolders(session, deadline, publicKey, oldHolder ? [oldHolder.account] : genesisAccounts);
-  if (linkedAccount === null && search === "index")
-    await checkHolders(session, deadline, publicKey, await listKeyAccounts(session, deadline, publicKey));
+  if (linkedAccount === null && search === "allHolders") await checkLaterHolders(session, deadline, publicKey);
   return linkedAccount;
+}
+
+/**
+ * Is checkHolders for the accounts that got publicKey without its signature. The state lists them from rules version 7
+ * on. Only a gateway's index has those of version 6, and can pass over many former holders.
+ */
+async function checkLaterHolders(session: Session, deadline: Deadline, publicKey: string): Promise<void> {
+  const readHolder = async (index: number) =>
+    (await session.readValue(deadline, queryKeyHolder(publicKey, BigInt(index)))).value;
+  const head = await readHolder(0);
+  const length = Math.min(Number(head?.holderCount ?? 0), MAX_LISTED_ACCOUNTS);
+  const holders = await Promise.all(Array.from({ length }, async (_, index) => (index > 0 ? readHolder(index) : head)));
+  const accounts = holders.flatMap((holder) => (holder ? [holder.account] : []));
+  await checkHolders(session, deadline, publicKey, accounts);
+  await checkHolders(session, deadline, publicKey, await listKeyAccounts(session, deadline, publicKey));
 }
 
 /** Throws UnlinkedKeyError for the first of accounts for which publicKey provably can sign. */
@@ -76,7 +90,7 @@ async function checkHolders(
   if (holder !== undefined) throw new UnlinkedKeyError(publicKey, holder);
 }
 
-/** Asks a gateway's index, because the state does not lead from a key to an account that got it under rules version 6. */
+/** Returns the unproven accounts that a gateway's index has for publicKey. */
 function listKeyAccounts(session: Session, deadline: Deadline, publicKey: string): Promise<bigint[]> {
   const minHeight = session.verifier.sealedHeight;
   const request = { key: hexToBytes(publicKey), page: { limit: MAX_LISTED_ACCOUNTS } };
@@ -137,5 +151,5 @@ async function checkKeyIsNew(
   publicKey: string,
 ): Promise<boolean> {
   if (genesis.rulesVersion !== 5 || genesis.developmentSeed !== undefined) return false;
-  return !(await session.readValue(deadline, queryHasHolders(publicKey))).value;
+  return (await session.readValue(deadline, queryKeyHolder(publicKey, 0n))).value === null;
 }

@@ -459,7 +459,7 @@ export class Client {
     options: SubmitOptions & { isNewKey?: boolean } = {},
   ): Promise<bigint> {
     options = copyOptions(options, [...SUBMIT_OPTIONS, "isNewKey"]);
-    const search = options.isNewKey === true ? "state" : "index";
+    const search = options.isNewKey === true ? "oldHolders" : "allHolders";
     const { session } = this;
     return session.runCall(options, async (deadline) => {
       const findLink = () => findKeyLink(session, deadline, this.genesis, publicKey, search);

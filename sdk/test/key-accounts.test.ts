@@ -10,6 +10,8 @@ import type { Deadline } from "../src/network/timing.js";
 import type { Query } from "../src/protocol/query.js";
 import { genesis } from "./vectors.js";
 
+const MAX_LISTED_ACCOUNTS = 64;
+
 /** A state that the Go implementation has built, with the expected answer for each of its keys. */
 interface StateVector {
   name: string;
@@ -39,11 +41,15 @@ function createLookup(...states: [StateVector, ...StateVector[]]) {
     accountCount: BigInt(accountCount),
     developmentSeed: isDevelopment ? "00" : undefined,
   };
-  const counts = { readCount: 0 };
+  // The reads of the list of holders, and of the accounts in it, are counted apart from the reads before them.
+  const counts = { readCount: 0, listReadCount: 0 };
+  const listingCalls = new Set<Deadline>();
   const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/unused"] }), {
     requestWithFailover: () => Promise.resolve([]),
-    readValue: (_: Deadline, query: Query<unknown>) => {
-      const values = states[Math.min(counts.readCount++, states.length - 1)]?.values ?? {};
+    readValue: (deadline: Deadline, query: Query<unknown>) => {
+      const values = states[Math.min(counts.readCount, states.length - 1)]?.values ?? {};
+      if (query.message.target?.case === "keyHolder") listingCalls.add(deadline);
+      counts[listingCalls.has(deadline) ? "listReadCount" : "readCount"]++;
       return Promise.resolve({
         value: query.decodeValues(...query.keys.map((key) => hexToBytes(values[bytesToHex(key)] ?? ""))),
       });
@@ -68,10 +74,11 @@ for (const vector of vectors)
         await assert.rejects(findLink(key), { name: "UnlinkedKeyError", account: BigInt(account) });
       else assert.equal(await findLink(key), answer === "open" ? null : BigInt(account));
       assert.ok(counts.readCount <= 2, `${counts.readCount} reads`);
+      assert.ok(counts.listReadCount <= 2 * MAX_LISTED_ACCOUNTS, `${counts.listReadCount} reads of holders`);
     }
   });
 
-test("concurrent sign-ups take one read each, also for a key with many former holders", async () => {
+test("concurrent sign-ups take one read each before the list of holders, also for a key with many former holders", async () => {
   const vector = getVector("migrated");
   const keys = vector.signUps.filter(({ answer }) => answer === "open").map(({ key }) => key);
   const { findLink, counts } = createLookup(vector);

@@ -139,6 +139,21 @@ test("a key that was given to an account opens no second one", async () => {
   }
 });
 
+test("a gateway that lists no account of a key opens no second one", async (context) => {
+  const originalFetch = globalThis.fetch;
+  context.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
+    // The gateway answers truthfully for another key.
+    const body = Uint8Array.of(0x0a, 32, ...Buffer.from(new sdk.PrivateKey().publicKey, "hex"));
+    return originalFetch(url, url.endsWith("/ListKeyAccounts") ? { ...init, body } : init);
+  });
+  const { publicKey } = new sdk.PrivateKey();
+  await submitOperation(client, 86, { op: "add_key", key: publicKey });
+  await submitOperation(client, 86, { op: "remove_key", key: publicKey });
+  await submitOperation(client, 87, { op: "add_key", key: publicKey });
+  const signIn = client.findOrOpenAccount(83, deriveKey(83), publicKey);
+  await assert.rejects(signIn, { name: "UnlinkedKeyError", account: 87n });
+});
+
 test("a stranger who adds a key neither captures nor blocks its sign-up", async () => {
   const { publicKey } = new sdk.PrivateKey();
   const signIn = () => client.findOrOpenAccount(83, deriveKey(83), publicKey);

@@ -117,13 +117,23 @@ export function queryKeyLink(publicKey: string): Query<bigint | null> {
   };
 }
 
-/** Selects whether any account got publicKey without a link under rules version 5. */
-export function queryHasHolders(publicKey: string): Query<boolean> {
+/** An account that got a key without its signature. holderCount is the length of the list at index 0, and otherwise 0. */
+export interface KeyHolder {
+  readonly account: bigint;
+  readonly holderCount: bigint;
+}
+
+/** Selects an element of the list of the accounts that got publicKey under rules version 5, or from version 7 on. */
+export function queryKeyHolder(publicKey: string, index: bigint): Query<KeyHolder | null> {
   const hash = hashKey(publicKey);
   return {
-    message: { target: { case: "keyHolder", value: { key: hexToBytes(publicKey) } } },
-    keys: [makeKey(KEY_HOLDER_TABLE, readPrefix(hash), 0)],
-    decodeValues: (value) => value.length > 0,
+    message: { target: { case: "keyHolder", value: { key: hexToBytes(publicKey), index } } },
+    keys: [makeKey(KEY_HOLDER_TABLE, readPrefix(hash), 0, index)],
+    decodeValues: (value) =>
+      decodeRecord("key holder", value, (reader) => ({
+        holderCount: index === 0n ? reader.readBigEndian() : 0n,
+        account: reader.readBigEndian(),
+      })),
   };
 }
 
