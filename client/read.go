@@ -80,11 +80,12 @@ type read struct {
 	// minHeight is the least height of a latest-height answer.
 	minHeight uint64
 	// rejected holds the gateways that rejected the query or forged an answer, stale those that lag, and unreachable those that
-	// gave no answer. batchRejected holds those that rejected a batch with the query, and so get it alone next.
+	// gave no answer. batchRejected holds those that rejected a batch with the query, and so get it alone next, and cleared
+	// those that named other queries as the cause.
 	// They and finalRejection, the latest failure for which isFinalRejection holds, require mutex.
-	rejected, batchRejected, stale, unreachable gatewaySet
-	finalRejection                              error
-	failureCount                                atomic.Int32
+	rejected, batchRejected, cleared, stale, unreachable gatewaySet
+	finalRejection                                       error
+	failureCount                                         atomic.Int32
 }
 
 func compareMinHeights(a, b *read) int { return cmp.Compare(a.minHeight, b.minHeight) }
@@ -95,7 +96,6 @@ func (r *read) handleFailure(g *gateway, failure error) {
 	isUnanimous, isLastRound := false, r.roundCount+1 >= maxFailedRounds
 	switch gatewayCount := len(r.client.gateways); {
 	case errors.Is(failure, errBatchRejected):
-		r.batchRejected |= g.bit
 		r.unreachable, r.stale = r.unreachable&^g.bit, r.stale&^g.bit
 	case isRejection(failure):
 		r.rejected |= g.bit
@@ -133,7 +133,7 @@ func (g *gateway) sendReads(reads []*read) {
 	groups := map[batchKey][]*read{}
 	for _, r := range reads {
 		if !r.isDone.Load() {
-			key := r.query.makeBatchKey()
+			key := r.makeBatchKey(g)
 			groups[key] = append(groups[key], r)
 		}
 	}
@@ -196,6 +196,10 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 			return
 		}
 	}
+	if prefix, isPast := source.(*pastValues); isPast && err != nil {
+		g.failReads(reads[len(prefix.answers):], err, required)
+		reads, err = reads[:len(prefix.answers)], nil
+	}
 	receivedTime := time.Now()
 	for index := 0; err == nil && len(reads) > 0; index++ {
 		var answer Answer
@@ -213,9 +217,14 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 		}
 	}
 	if err != nil {
-		err = g.recordFailure(g.client.checkAbsence(g.client.ctx, err, required))
-		for _, r := range reads {
-			r.handleFailure(g.gateway, err)
-		}
+		g.failReads(reads, err, required)
+	}
+}
+
+// failReads moves reads on after err, the failure of their request.
+func (g *connection) failReads(reads []*read, err error, required freshness) {
+	err = g.recordFailure(g.client.checkAbsence(g.client.ctx, err, required))
+	for _, r := range reads {
+		r.handleFailure(g.gateway, err)
 	}
 }

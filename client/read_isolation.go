@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/state"
 )
 
@@ -22,11 +23,17 @@ type batchKey struct {
 	height queryHeight
 	// hasDeletableKey is set only at a fixed height, where no gateway can prove the absence of such a key.
 	hasDeletableKey bool
+	// isRejected and isCleared are set if the gateway has rejected the read, or only others of its batch.
+	isRejected, isCleared bool
 }
 
-func (q Query) makeBatchKey() batchKey {
+func (r *read) makeBatchKey(g *gateway) batchKey {
 	isDeletable := func(key state.Key) bool { return key.IsDeletable() }
-	return batchKey{q.height, q.height.isFixed && slices.ContainsFunc(q.makeKeys(), isDeletable)}
+	height := r.query.height
+	hasDeletableKey := height.isFixed && slices.ContainsFunc(r.query.makeKeys(), isDeletable)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return batchKey{height, hasDeletableKey, r.rejected&g.bit != 0, r.cleared&g.bit != 0}
 }
 
 // mayConcernOneQuery reports whether err is a rejection that one query can cause, such as an absent auction at a past height.
@@ -35,13 +42,22 @@ func mayConcernOneQuery(err error) bool {
 }
 
 // retryRejectedBatch moves reads on, without counting rejection against them. It omits and returns those that the gateway
-// has already rejected alone.
+// names in rejection, or has rejected before. If it names any, the others get one more batch before they go alone.
 func (g *connection) retryRejectedBatch(reads []*read, rejection error) (confirmed []*read) {
 	// rejection is only described, so that isRejection does not hold for failure.
 	failure := g.recordFailure(fmt.Errorf("%w: %s", errBatchRejected, rejection.Error()))
-	for _, r := range reads {
+	var named *remintv1.QuerySet
+	if coded, hasCode := errors.AsType[*connect.Error](rejection); hasCode {
+		named = remintv1.ParseRejectedQueries(coded.Meta())
+	}
+	for index, r := range reads {
 		r.mutex.Lock()
-		isConfirmed := r.rejected&g.bit != 0
+		isConfirmed := r.rejected&g.bit != 0 || named != nil && named.HasIndex(index)
+		if !isConfirmed && (named == nil || r.cleared&g.bit != 0) {
+			r.batchRejected |= g.bit
+		} else if !isConfirmed {
+			r.cleared |= g.bit
+		}
 		r.mutex.Unlock()
 		if isConfirmed {
 			confirmed = append(confirmed, r)

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,11 +19,19 @@ type pastValues struct {
 	answers []*remintv1.Answer
 }
 
+// requestPastValues returns errSilent together with the answers that have arrived before it, so that the next gateway
+// need not send them again.
 func (g *connection) requestPastValues(
 	watchdog *watchdog, service remintv1connect.LedgerServiceClient, queries []*remintv1.Query, height uint64,
 ) (answerSource, error) {
-	response, err := service.Read(watchdog.ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: &height}))
+	var partial partialResponse
+	ctx := context.WithValue(watchdog.ctx, partialResponseKey{}, &partial)
+	response, err := service.Read(ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: &height}))
 	if err := watchdog.stop(err); err != nil {
+		var prefix remintv1.ReadResponse
+		if errors.Is(err, errSilent) && partial.decodeCompleteFields(&prefix) == nil && len(prefix.Answers) <= len(queries) {
+			return &pastValues{client: g.client, answers: prefix.Answers}, err
+		}
 		return nil, err
 	}
 	if answerCount := len(response.Msg.GetAnswers()); answerCount != len(queries) {

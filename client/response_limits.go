@@ -104,6 +104,10 @@ func (l responseLimiter) RoundTrip(request *http.Request) (*http.Response, error
 	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect"):
 		hasBlocks := strings.HasSuffix(request.URL.Path, remintv1connect.LedgerServiceStreamBlocksProcedure)
 		response.Body = &envelopeReader{ReadCloser: response.Body, client: l.client, hasBlocks: hasBlocks}
+	default:
+		if partial, isKept := request.Context().Value(partialResponseKey{}).(*partialResponse); isKept {
+			partial.ReadCloser, response.Body = response.Body, partial
+		}
 	}
 	return response, err
 }

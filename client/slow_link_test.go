@@ -5,18 +5,23 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -109,4 +114,79 @@ func TestEventsArriveOverASlowLinkAlthoughTheirProgressIsOld(t *testing.T) {
 	time.Sleep(hedgeDelay) // A verified height is settled after this delay.
 	errComplete := errors.New("complete")
 	require.ErrorIs(t, c.StreamEvents(makeContext(t), "0", client.EventFilter{}, func(client.Event) error { return errComplete }), errComplete)
+}
+
+// The first gateway stops before the last byte of each response, and the second records what it is asked.
+func TestAnswersBeforeATimeoutAreNotRequestedAgain(t *testing.T) {
+	t.Parallel()
+	const readCount = 256
+	ledger := ledgertest.New()
+	ledger.Seal()
+	honest := ledger.NewHandler(ledgertest.Faults{})
+	var requestCount, repeatedCount atomic.Int64
+	stalling := serveHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != remintv1connect.LedgerServiceReadProcedure {
+			honest.ServeHTTP(writer, request)
+			return
+		}
+		recorder := httptest.NewRecorder()
+		honest.ServeHTTP(recorder, request)
+		requestCount.Add(1)
+		maps.Copy(writer.Header(), recorder.Header())
+		_, _ = writer.Write(recorder.Body.Bytes()[:recorder.Body.Len()-1])
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}))
+	c := openShortTimeoutClient(t, ledger.GenesisFile, stalling, startRejectingGateway(t, ledger, func(queries []*remintv1.Query) bool {
+		repeatedCount.Add(int64(len(queries)))
+		return false
+	}))
+	require.Equal(t, make([]error, readCount), readAccountsAtHeight1(t, c, readCount))
+	require.Positive(t, requestCount.Load())
+	require.Less(t, repeatedCount.Load(), int64(readCount))
+}
+
+// throttledWriter sends 2,000 bytes in each pieceInterval, which is 160 kbit/s.
+type throttledWriter struct{ http.ResponseWriter }
+
+func (w throttledWriter) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, 2000) {
+		if _, err := w.ResponseWriter.Write(piece); err != nil {
+			return 0, err
+		}
+		w.Flush()
+		time.Sleep(pieceInterval * time.Duration(len(piece)) / 2000)
+	}
+	return len(data), nil
+}
+
+func (w throttledWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
+
+func TestBurstOfSubmissionsSucceedsOverASlowLink(t *testing.T) {
+	t.Parallel()
+	const transactionCount, maxCopyCount = 64, 3
+	ledger := ledgertest.New()
+	ctx, cancel := context.WithCancel(makeContext(t))
+	defer cancel()
+	var copyCount atomic.Int64
+	honest := ledger.NewHandler(ledgertest.Faults{OnSubmit: func(count int) {
+		if copyCount.Add(int64(count)) > maxCopyCount*transactionCount {
+			cancel()
+		}
+	}})
+	c := openShortTimeoutClient(t, ledger.GenesisFile, serveHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		honest.ServeHTTP(throttledWriter{writer}, request)
+	})))
+	var transactions []*client.Transaction
+	for account := range uint64(transactionCount) {
+		transactions = append(transactions, signOperation(t, c, account, client.Transfer(100, 1)))
+	}
+	var group errgroup.Group
+	for _, transaction := range transactions {
+		group.Go(func() error {
+			_, err := c.Submit(ctx, transaction)
+			return err
+		})
+	}
+	knownissue.AllowFailure(t, group.Wait())
 }

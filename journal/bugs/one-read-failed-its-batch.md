@@ -11,7 +11,7 @@ If they return, each goes alone to the gateway that rejected it, in at most 16 o
 
 **Failed attempt.** Both clients first split a rejected batch in halves, recursively. That caused [two regressions](splitting-a-batch-flooded-the-gateways.md).
 
-**Why not in the gateway.** Released clients take an answer without proofs for a forgery, and released gateways reject a request with a new field. Single requests work with every gateway.
+**Why not in the gateway.** Released clients take an answer without proofs for a forgery, and released gateways reject a request with a new field. Single requests work with every gateway. Gateways now also [name the rejected reads in a header](rejected-reads-each-opened-a-connection.md).
 
 **Test.** `TestAbsentAuctionAtAPastHeightFailsNoOtherRead`, and `read-isolation.test.ts`.
 

@@ -17,6 +17,8 @@ interface Burst {
   gatewayCount: number;
   readCount: number;
   height?: bigint;
+  /** The reads start in this many consecutive steps. */
+  startStepCount?: number;
   respond: (request: RequestInit) => Promise<Response>;
   /** Called after each STEP_MS. */
   advanceLink?: () => void;
@@ -42,7 +44,7 @@ async function simulateBurst(context: TestContext, burst: Burst): Promise<string
   const rankGateways = () => [...gateways].sort((a, b) => Number(a.isAvoided()) - Number(b.isAvoided()));
   const pool = { gateways, silenceTimeoutMs: SILENCE_TIMEOUT_MS, rankGateways };
   const results: string[] = [];
-  for (let account = 0; account < burst.readCount; account++) {
+  const startRead = (account: number) => {
     const input = { query: queryAccount(account), height: burst.height, minHeight: 0n };
     runWithDeadline(TIMEOUT_MS, undefined, (deadline) =>
       new Failover(pool, deadline, (gateway, signal, attempt) => {
@@ -53,7 +55,9 @@ async function simulateBurst(context: TestContext, burst: Burst): Promise<string
       () => results.push("success"),
       (error: unknown) => results.push((error as Error).name),
     );
-  }
+  };
+  for (let account = 0; account < burst.readCount; account++)
+    setTimeout(startRead, (account % (burst.startStepCount ?? 1)) * STEP_MS, account);
   while (results.length < burst.readCount) {
     assert.ok(nowMs < 2 * TIMEOUT_MS, `a read is open at nowMs=${nowMs}`);
     nowMs += STEP_MS;
@@ -68,9 +72,10 @@ function makeResponse(body: BodyInit, length: number): Response {
   return new Response(body, { headers: { "content-type": "application/proto", "content-length": String(length) } });
 }
 
-async function rejectRequest(roundTripMs: number): Promise<Response> {
+async function rejectRequest(roundTripMs: number, rejectedBits?: bigint): Promise<Response> {
   await new Promise((resolve) => setTimeout(resolve, roundTripMs));
-  return Response.json({ code: "failed_precondition" }, { status: 400 });
+  const headers: HeadersInit = rejectedBits ? { "Remint-Rejected-Queries": rejectedBits.toString(16) } : {};
+  return Response.json({ code: "failed_precondition" }, { status: 400, headers });
 }
 
 test("a burst of rejected reads reuses most of its connections, and still replaces some", async (context) => {
@@ -85,18 +90,35 @@ test("a burst of rejected reads reuses most of its connections, and still replac
   assert.ok(closeCount >= 16 && closeCount < readCount / 3, `closeCount=${closeCount}`);
 });
 
-test("a burst of rejected reads ends before its timeout", { todo: "each read is repeated alone" }, async (context) => {
-  const burst = { gatewayCount: 1, readCount: 1200, height: 0n, respond: () => rejectRequest(500) };
+const decodeQueries = ({ body }: RequestInit) => fromBinary(ReadRequestSchema, body as Uint8Array).queries;
+
+test("a burst of rejected reads ends before its timeout", async (context) => {
+  const respond = (request: RequestInit) => rejectRequest(500, (1n << BigInt(decodeQueries(request).length)) - 1n);
+  const burst = { gatewayCount: 3, readCount: 1200, height: 0n, respond };
   assert.deepEqual(await simulateBurst(context, burst), ["UnavailableError"]);
 });
+
+test("a gateway that names absent queries holds no read", async (context) => {
+  const respond = (request: RequestInit) => rejectRequest(STEP_MS, 1n << BigInt(decodeQueries(request).length));
+  const burst = { gatewayCount: 1, readCount: 64, height: 0n, respond };
+  assert.deepEqual(await simulateBurst(context, burst), ["UnavailableError"]);
+});
+
+test(
+  "a burst of rejected reads ends before its timeout at a gateway that names no query",
+  { todo: "each read is repeated alone" },
+  async (context) => {
+    const burst = { gatewayCount: 1, readCount: 1200, height: 0n, respond: () => rejectRequest(500) };
+    assert.deepEqual(await simulateBurst(context, burst), ["UnavailableError"]);
+  },
+);
 
 /** Returns a link that the open responses share equally. Each answer has 1,000 bytes. */
 function createSlowLink(bytesPerSecond: number): Pick<Burst, "respond" | "advanceLink"> {
   const downloads = new Map<ReadableStreamDefaultController<Uint8Array>, Uint8Array>();
   return {
     respond: (request) => {
-      const { queries } = fromBinary(ReadRequestSchema, request.body as Uint8Array);
-      const answers = queries.map(() => ({ proofs: [new Uint8Array(1000)] }));
+      const answers = decodeQueries(request).map(() => ({ proofs: [new Uint8Array(1000)] }));
       const body = toBinary(ReadResponseSchema, create(ReadResponseSchema, { answers }));
       let controller: ReadableStreamDefaultController<Uint8Array>;
       const stream = new ReadableStream<Uint8Array>({
@@ -118,16 +140,14 @@ function createSlowLink(bytesPerSecond: number): Pick<Burst, "respond" | "advanc
   };
 }
 
-for (const [gatewayCount, todo] of [
-  [1, false],
-  [10, "the partial answers of each other gateway are discarded"],
-] as const) {
-  test(
-    `a burst that needs 24 s of a slow link succeeds with gatewayCount=${gatewayCount}`,
-    { todo },
-    async (context) => {
-      const burst = { gatewayCount, readCount: 600, ...createSlowLink(25_000) };
-      assert.deepEqual(await simulateBurst(context, burst), ["success"]);
-    },
-  );
+for (const gatewayCount of [1, 2, 3, 6, 10, 30]) {
+  test(`a burst that needs 24 s of a slow link succeeds with gatewayCount=${gatewayCount}`, async (context) => {
+    const burst = { gatewayCount, readCount: 600, ...createSlowLink(25_000) };
+    assert.deepEqual(await simulateBurst(context, burst), ["success"]);
+  });
+
+  test(`consecutive batches on a slow link arrive once with gatewayCount=${gatewayCount}`, async (context) => {
+    const burst = { gatewayCount, readCount: 600, startStepCount: 3, ...createSlowLink(25_000) };
+    assert.deepEqual(await simulateBurst(context, burst), ["success"]);
+  });
 }

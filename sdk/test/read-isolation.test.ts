@@ -23,6 +23,24 @@ test("an absent auction at a past height fails no other read", async () => {
   );
 });
 
+test("a gateway names the absent auctions of a batch, so that none is repeated alone", async (context) => {
+  const [client, readCount, presentSerial] = [devnet.createClient([1]), 1000, 500];
+  const endTimeMs = Date.now() + 3_600_000;
+  const auction = { op: "create_auction", drop: 0, serial: presentSerial, price: 5, endTimeMs } as const;
+  await submitOperation(client, presentSerial, auction);
+  const { height } = await client.getAccount(1);
+  await submitOperation(client, 1, { op: "transfer", to: 2, amount: 5 });
+  const fetchMock = context.mock.method(globalThis, "fetch");
+  await Promise.all(
+    Array.from({ length: readCount }, async (_, serial) => {
+      const answer = client.getAuction(0, serial, { height });
+      if (serial === presentSerial) assert.ok((await answer).value);
+      else await assert.rejects(answer, { name: "UnavailableError", message: /only at the latest height/ });
+    }),
+  );
+  assert.ok(fetchMock.mock.callCount() < readCount / 2, `callCount=${fetchMock.mock.callCount()}`);
+});
+
 /** Makes gateway 1 answer a POST of method with failed_precondition if shouldReject holds for its body. */
 function rejectRequests(context: TestContext, method: string, shouldReject: (body: Uint8Array) => boolean): void {
   const originalFetch = globalThis.fetch;

@@ -2,8 +2,10 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { ReadResponseSchema } from "../src/generated/remint/v1/ledger_pb.js";
+import { ReadResponseSchema, SubmitResponseSchema } from "../src/generated/remint/v1/ledger_pb.js";
+import type { Freshness } from "../src/network/freshness.js";
 import { Gateway } from "../src/network/gateway.js";
+import type { Prober } from "../src/network/probes.js";
 import { TransferMonitor } from "../src/network/transfers.js";
 import { parseGatewayUrl } from "../src/network/url.js";
 import { queryAccount } from "../src/protocol/query.js";
@@ -38,8 +40,37 @@ test("a batch of reads outlasts the silence timeout only while it arrives fast e
     await writer.close().catch(() => undefined);
     return (await results).filter(({ status }) => status === "fulfilled").length;
   };
-  assert.deepEqual([await readAtRate(20_000), await readAtRate(10_000)], [readCount, 0]);
-  assert.equal(await readAtRate(20_000, false), 0);
+  // A batch that times out keeps the answers of its first second.
+  assert.deepEqual([await readAtRate(20_000), await readAtRate(10_000)], [readCount, 1]);
+  assert.equal(await readAtRate(20_000, false), 2);
+});
+
+test("a submission stream that times out inside a message keeps its whole receipts", async (context) => {
+  const outcome = { case: "outcome", value: { receipt: new Uint8Array(700) } } as const;
+  const updates = [2, 0, 1].map((index) => ({ index, update: outcome }));
+  const message = toBinary(SubmitResponseSchema, create(SubmitResponseSchema, { updates }));
+  const envelope = Buffer.concat([Buffer.alloc(5), message]);
+  envelope.writeUInt32BE(message.length, 1);
+  const body = new ReadableStream({ start: (controller) => { controller.enqueue(envelope.subarray(0, -1)); } });
+  const response = new Response(body, { headers: { "content-type": "application/connect+proto" } });
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(globalThis, "fetch", () => Promise.resolve(response));
+  let recordBytes!: () => void;
+  const arrival = new Promise<void>((resolve) => (recordBytes = resolve));
+  const prober = { watchStream: () => ({ recordBytes, closeStream: () => undefined }) } as unknown as Prober;
+  const freshness = { limits: {}, getSettledHeight: () => 0n } as unknown as Freshness;
+  const url = parseGatewayUrl("url", "http://127.0.0.1", true);
+  const { submissions } = new Gateway(url, undefined, 1000, freshness, prober, new TransferMonitor());
+  const input = { bytes: new Uint8Array(), startTimeMs: 0, isInDoubt: false };
+  const results = Promise.allSettled(updates.map(() => submissions.addEntry(input, new AbortController().signal)));
+  context.mock.timers.tick(2);
+  await arrival;
+  await setImmediate();
+  context.mock.timers.tick(1000);
+  assert.deepEqual(
+    (await results).map(({ status }) => status),
+    ["fulfilled", "rejected", "fulfilled"],
+  );
 });
 
 test("a transfer progresses only by a fair share of plausible bytes, and while a caller waits", () => {

@@ -1264,7 +1264,7 @@ func (x *EntryID) GetEntry() uint64 {
 	return 0
 }
 
-// An element of the list of the accounts that got a key under rules version 5.
+// An element of the list of the accounts that got a key under rules version 5, or from version 7 on.
 type KeyHolderID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Query.key_link.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -23,6 +24,18 @@ var (
 	// ErrPastAbsence reports a deletable key that is absent at a height below the latest one.
 	ErrPastAbsence = errors.New("the absence of a deletable record can be proven only at the latest height")
 )
+
+// unprovableKeysError reports the keys of a read that have no proof at its height, whereas the others have one.
+type unprovableKeysError struct {
+	// cause is the error of the first key.
+	cause error
+	// indexes is ascending.
+	indexes []int
+}
+
+func (e *unprovableKeysError) Error() string { return e.cause.Error() }
+
+func (e *unprovableKeysError) Unwrap() error { return e.cause }
 
 // ProvenValue is the value of a key, empty if absent, with its encoded protocol.ValueProof.
 type ProvenValue struct {
@@ -58,6 +71,7 @@ func (l *sealedLedger) readValues(ctx context.Context, keys []state.Key, request
 		return 0, nil, err
 	}
 	finder := proofFinder{ledger: l, height: seal.Header.Height}
+	var unprovable *unprovableKeysError
 	for index := range values {
 		value := &values[index]
 		if value.Proof != nil {
@@ -65,10 +79,19 @@ func (l *sealedLedger) readValues(ctx context.Context, keys []state.Key, request
 			value.Proof = wire.Append(buffer, &protocol.ValueProof{Seal: seal, StateProof: value.Proof})
 		} else if err = yieldWorkSlot(ctx, finder.dropChunks); err != nil {
 			return 0, nil, err
-		} else if *value, err = finder.proveOldValue(keys[index], height); err != nil {
+		} else if *value, err = finder.proveOldValue(keys[index], height); errors.Is(err, ErrPastAbsence) || errors.Is(err, replica.ErrNotRetained) {
+			if unprovable == nil {
+				unprovable = &unprovableKeysError{cause: err}
+			}
+			unprovable.indexes = append(unprovable.indexes, index)
+			continue
+		} else if err != nil {
 			return 0, nil, err
 		}
 		l.forger.alterValue(value)
+	}
+	if unprovable != nil {
+		return 0, nil, unprovable
 	}
 	l.metrics.reads.Add(float64(len(keys)))
 	return height, values, nil

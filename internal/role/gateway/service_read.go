@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -29,9 +30,11 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 	}
 	work := s.newRunningWork(client, class)
 	work.isCharged = true // By acquireItems.
+	var rejectedQueries *remintv1.QuerySet
 	err = work.runWork(ctx, func() error {
 		height, values, err := s.gateway.readValues(ctx, keys, request.Msg.Height)
 		if err != nil {
+			rejectedQueries = findRejectedQueries(err, keyCounts)
 			return err
 		}
 		response.Height = height
@@ -39,7 +42,11 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 		return err
 	})
 	if err != nil {
-		return nil, ConvertError(err)
+		err = ConvertError(err)
+		if rejection, hasCode := errors.AsType[*connect.Error](err); hasCode && rejectedQueries != nil {
+			rejectedQueries.WriteHeader(rejection.Meta())
+		}
+		return nil, err
 	}
 	answer := connect.NewResponse(response)
 	if request.Msg.Height != nil {
@@ -48,6 +55,25 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 		allowCaching(request, answer, latestPolicy)
 	}
 	return answer, nil
+}
+
+// findRejectedQueries returns the queries whose keys have caused err, an error of readValues, or nil if it names no keys.
+// keyCounts is the result of listKeys.
+func findRejectedQueries(err error, keyCounts []int) *remintv1.QuerySet {
+	unprovable, hasKeys := errors.AsType[*unprovableKeysError](err)
+	if !hasKeys {
+		return nil
+	}
+	var queries remintv1.QuerySet
+	queryIndex, endIndex := -1, 0
+	for _, keyIndex := range unprovable.indexes {
+		for keyIndex >= endIndex {
+			queryIndex++
+			endIndex += keyCounts[queryIndex]
+		}
+		queries.AddIndex(queryIndex)
+	}
+	return &queries
 }
 
 func (s *service) ProveLatest(ctx context.Context, request *connect.Request[remintv1.ProveLatestRequest]) (*connect.Response[remintv1.ProveLatestResponse], error) {

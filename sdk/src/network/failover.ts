@@ -1,13 +1,7 @@
 import { StaleAnswerError, TimeoutError } from "../errors.js";
 import { BehindError } from "./freshness.js";
-import {
-  ARCHIVE_TIMEOUT_FACTOR,
-  BatchRejectionError,
-  isMissingHistory,
-  isRejection,
-  isTimeout,
-  type Gateway,
-} from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, isRejection, isTimeout, type Gateway } from "./gateway.js";
+import { BatchRejectionError } from "./read-batch.js";
 import { makeRejectionError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
 import { computeRetryDelay, Deadline, waitForFirst, waitUnlessAborted } from "./timing.js";
 

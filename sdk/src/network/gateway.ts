@@ -8,18 +8,34 @@ import {
 } from "@connectrpc/connect";
 import { describeError, InvalidProofError, TimeoutError } from "../errors.js";
 import { ExplorerService } from "../generated/remint/v1/explorer_pb.js";
-import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/ledger_pb.js";
+import {
+  LedgerService,
+  ReadResponseSchema,
+  SubmitResponseSchema,
+  type TransactionUpdate,
+} from "../generated/remint/v1/ledger_pb.js";
 import { StorefrontService } from "../generated/remint/v1/storefront_pb.js";
 import { IS_BROWSER } from "../platform.js";
-import type { Query } from "../protocol/query.js";
-import { isDeletable } from "../protocol/state.js";
 import { Batcher, type BatchEntry } from "./batcher.js";
 import { BehindError, type Freshness, type Progress } from "./freshness.js";
+import type { ResponseLimiter } from "./limits.js";
 import { monitorStream } from "./monitor.js";
 import type { Prober, WatchedStream } from "./probes.js";
+import {
+  BatchRejectionError,
+  claimReads,
+  groupReads,
+  mayConcernOneQuery,
+  rejectReads,
+  releaseReads,
+  resolveReads,
+  type ReadEntry,
+  type ReadInput,
+  type UnverifiedAnswer,
+} from "./read-batch.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
 import type { Transfer, TransferMonitor } from "./transfers.js";
-import { createGatewayTransport, RECORD_BYTES, USES_GET } from "./transport.js";
+import { createGatewayTransport, RECORD_BYTES, RECORD_LIMITER, USES_GET } from "./transport.js";
 import type { GatewayUrl } from "./url.js";
 
 export const FAILURE_BACKOFF_MS = 2000;
@@ -53,31 +69,8 @@ export function isTimeout(error: unknown): boolean {
   return error instanceof TimeoutError || (error instanceof ConnectError && error.code === Code.Canceled);
 }
 
-/** Reports whether error is a rejection that one query can cause, such as an absent auction at a past height. */
-function mayConcernOneQuery(error: unknown): boolean {
-  return error instanceof ConnectError && [Code.FailedPrecondition, Code.InvalidArgument].includes(error.code);
-}
-
 /** A wrong count on a later page of an inventory, which proves nothing against that page's gateway. */
 export class CountMismatchError extends InvalidProofError {}
-
-/** The rejection of a batch, which may concern only another of its reads. */
-export class BatchRejectionError extends Error {}
-
-/** One read, at all of its gateways. height is undefined for the latest sealed height. */
-interface ReadInput {
-  query: Query<unknown>;
-  height: bigint | undefined;
-  /** The least height of a latest answer. */
-  minHeight: bigint;
-  /** Whether each gateway has rejected only a batch with this read, or also the read alone. */
-  rejections?: Map<Gateway, "batch" | "single">;
-}
-
-/** Returns a key that is equal for reads that may share a request. No gateway can prove a deletable key's past absence. */
-function makeBatchKey({ query, height }: ReadInput): string {
-  return height === undefined ? "" : `${height}.${query.keys.some(isDeletable)}`;
-}
 
 /**
  * The targets that many clients may ask for at once. A read of one player's own records would only miss a cache, or be
@@ -103,11 +96,6 @@ function makeSubmitHeaders(inputs: SubmitInput[]): Record<string, string> {
 interface UnverifiedUpdate {
   update: TransactionUpdate["update"];
   progress: Progress | undefined;
-}
-
-interface UnverifiedAnswer {
-  height: bigint;
-  proofs: Uint8Array[];
 }
 
 /** One untrusted endpoint with its request queues and health. It verifies nothing. */
@@ -236,8 +224,14 @@ export class Gateway {
   private async sendSubmissions(entries: BatchEntry<SubmitInput, UnverifiedUpdate>[]): Promise<void> {
     const stream = this.prober.watchStream(this);
     const transfer = this.transfers.openTransfer(entries, this.silenceTimeoutMs);
+    let limiter: ResponseLimiter | undefined;
     try {
-      await this.receiveUpdates(entries, stream, transfer);
+      await this.receiveUpdates(entries, stream, transfer, (started) => (limiter = started));
+    } catch (error) {
+      // The next gateway need not send again the receipts of a message that has only begun to arrive.
+      for (const { index, update } of limiter?.decodePartialMessage(SubmitResponseSchema)?.updates ?? [])
+        if (update.case === "outcome") entries[index]?.resolve({ update, progress: undefined });
+      throw error;
     } finally {
       transfer.closeTransfer();
       stream.closeStream();
@@ -248,14 +242,17 @@ export class Gateway {
     entries: BatchEntry<SubmitInput, UnverifiedUpdate>[],
     stream: WatchedStream,
     transfer: Transfer,
+    recordLimiter: (limiter: ResponseLimiter) => void,
   ): Promise<void> {
     const request = { transactions: entries.map((entry) => entry.input.bytes) };
     const headers = makeSubmitHeaders(entries.map((entry) => entry.input));
     const pending = new Map(entries.entries());
-    const contextValues = createContextValues().set(RECORD_BYTES, (byteCount) => {
-      stream.recordBytes();
-      transfer.recordBytes(byteCount);
-    });
+    const contextValues = createContextValues()
+      .set(RECORD_LIMITER, recordLimiter)
+      .set(RECORD_BYTES, (byteCount) => {
+        stream.recordBytes();
+        transfer.recordBytes(byteCount);
+      });
     const openStream = (signal: AbortSignal) => this.ledger.submit(request, { signal, headers, contextValues });
     for await (const response of this.receiveStream(
       this.silenceTimeoutMs,
@@ -276,8 +273,8 @@ export class Gateway {
     }
   }
 
-  /** Makes one request for each result of makeBatchKey among entries. */
-  private async sendReads(entries: BatchEntry<ReadInput, UnverifiedAnswer>[]): Promise<void> {
+  /** Makes one request for each group of entries. */
+  private async sendReads(entries: ReadEntry[]): Promise<void> {
     const readAtHeight = async (group: typeof entries): Promise<void> => {
       const height = group[0]?.input.height;
       const queries = group.map((entry) => entry.input.query.message);
@@ -291,33 +288,34 @@ export class Gateway {
       };
       const timeoutMs = this.silenceTimeoutMs * (height === undefined ? 1 : ARCHIVE_TIMEOUT_FACTOR);
       const transfer = this.transfers.openTransfer(group, timeoutMs);
-      const contextValues = createContextValues().set(USES_GET, usesGet).set(RECORD_BYTES, transfer.recordBytes);
+      let limiter: ResponseLimiter | undefined;
+      const contextValues = createContextValues()
+        .set(USES_GET, usesGet)
+        .set(RECORD_BYTES, transfer.recordBytes)
+        .set(RECORD_LIMITER, (started) => (limiter = started));
       try {
         const response = await runWithDeadline(timeoutMs, undefined, (deadline) => {
           deadline.checkProgress = () => {
-            const hasProgress = transfer.checkProgress() && !this.transfers.hasAlternative(this);
+            const hasProgress =
+              transfer.checkProgress() && !this.transfers.hasAlternative(this) && claimReads(group, this);
             if (hasProgress) this.readProgressTimeMs = performance.now();
             return hasProgress;
           };
           return this.ledger.read(request, { signal: deadline.signal, contextValues });
-        }).finally(transfer.closeTransfer);
+        }).finally(() => {
+          transfer.closeTransfer();
+          releaseReads(group, this);
+        });
         this.readProgressTimeMs = performance.now();
-        for (const [index, entry] of group.entries()) {
-          const { proofs = [], referenceProofs = [] } = response.answers[index] ?? {};
-          entry.resolve({ height: height ?? response.height, proofs: [...proofs, ...referenceProofs] });
-        }
+        resolveReads(group, response);
       } catch (error) {
         if (mayConcernOneQuery(error)) {
-          const batchError = new BatchRejectionError(
-            `rejected a batch of ${group.length} reads: ${describeError(error)}`,
-          );
-          for (const { input, reject } of group) {
-            const isConfirmed = group.length === 1 || input.rejections?.get(this) === "single";
-            (input.rejections ??= new Map()).set(this, isConfirmed ? "single" : "batch");
-            reject(isConfirmed ? error : batchError);
-          }
+          rejectReads(group, this, error);
           return;
         }
+        // The next gateway need not send again what has arrived.
+        const prefix = isTimeout(error) ? limiter?.decodePartialMessage(ReadResponseSchema) : undefined;
+        if (prefix) resolveReads(group.slice(0, prefix.answers.length), prefix);
         const isDenial = error instanceof ConnectError && [Code.NotFound, Code.OutOfRange].includes(error.code);
         const failure =
           isDenial && height === undefined
@@ -326,11 +324,6 @@ export class Gateway {
         for (const entry of group) entry.reject(failure);
       }
     };
-    const groups = new Map<string, typeof entries>();
-    for (const entry of entries) {
-      const key = makeBatchKey(entry.input);
-      if (!groups.get(key)?.push(entry)) groups.set(key, [entry]);
-    }
-    await Promise.all([...groups.values()].map(readAtHeight));
+    await Promise.all(groupReads(entries, this).map(readAtHeight));
   }
 }

@@ -1,6 +1,6 @@
 // A limit on the bytes of a response does not bound its memory: an empty element has 2 bytes, and takes hundreds once it
 // is decoded. The Go client has the same limits.
-import { ScalarType, type DescMessage } from "@bufbuild/protobuf";
+import { fromBinary, ScalarType, type DescMessage, type MessageShape } from "@bufbuild/protobuf";
 import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
 
 /** Admits 1,024 answers with two proofs each. */
@@ -32,6 +32,21 @@ function computeCost(bytes: Uint8Array, schema: DescMessage, depth = 0): number 
     if (field.message && content) cost += computeCost(content, field.message, depth + 1);
   }
   return cost;
+}
+
+/** Returns the offset after the last whole field of bytes, the start of a message. */
+function findLastFieldEnd(bytes: Uint8Array): number {
+  const reader = new BinaryReader(bytes);
+  let endOffset = 0;
+  try {
+    for (; reader.pos < reader.len; endOffset = reader.pos) {
+      const [number, wireType] = reader.tag();
+      reader.skip(wireType, number);
+    }
+  } catch {
+    // The field at endOffset is incomplete.
+  }
+  return endOffset;
 }
 
 /** Divides a response body into its messages, and passes each on only after it has checked the limits. */
@@ -75,6 +90,20 @@ export class ResponseLimiter {
     // Connect would report this with the code of a rejected request.
     if (this.kind === "stream" && bytes.length > 0) throw new RangeError("the stream ends inside a message");
     return bytes;
+  }
+
+  /** Returns the whole fields of the message that is arriving, or undefined if they are malformed or exceed a limit. */
+  decodePartialMessage<Schema extends DescMessage>(schema: Schema): MessageShape<Schema> | undefined {
+    const body = this.joinChunks();
+    if (this.kind === "error" || (this.kind === "stream" && body[0] !== 0)) return undefined;
+    const bytes = body.subarray(this.kind === "stream" ? PREFIX_LENGTH : 0);
+    const fields = bytes.subarray(0, findLastFieldEnd(bytes));
+    try {
+      this.checkCost(fields);
+      return fromBinary(schema, fields, { readUnknownFields: false });
+    } catch {
+      return undefined;
+    }
   }
 
   private joinChunks(): Uint8Array {

@@ -48,6 +48,9 @@ export const USES_GET = createContextKey(false);
 /** Receives the length of each part of a response. */
 export const RECORD_BYTES = createContextKey<(byteCount: number) => void>(() => undefined);
 
+/** Receives the limiter of a response, which keeps the start of a body that fails. */
+export const RECORD_LIMITER = createContextKey<(limiter: ResponseLimiter) => void>(() => undefined);
+
 /** Throws TypeError if the platform cannot read a response as a stream. */
 export function checkStreamSupport(): void {
   if (typeof ReadableStream === "undefined" || typeof TransformStream === "undefined" || !new Response("-").body)
@@ -88,6 +91,7 @@ export function createGatewayTransport(
         const metadata = { status: response.status, headers: response.headers };
         const kind = methodKind === "unary" ? "unary" : "stream";
         const limiter = new ResponseLimiter(output, response.status === 200 ? kind : "error");
+        contextValues?.get(RECORD_LIMITER)(limiter);
         if (response.body && typeof TransformStream !== "undefined")
           return new Response(limitBody(response.body, limiter, init?.signal, recordBytes), metadata);
         // A fetch that buffers the body still serves a stream that ends, such as a submission.

@@ -83,7 +83,8 @@ type LedgerServiceClient interface {
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.ServerStreamForClient[v1.SubmitResponse], error)
 	// GetReceipt returns the receipt of an executed transaction, or fails with not_found.
 	GetReceipt(context.Context, *connect.Request[v1.GetReceiptRequest]) (*connect.Response[v1.GetReceiptResponse], error)
-	// Read returns values with proofs, in the order of the queries.
+	// Read returns values with proofs, in the order of the queries. If it fails with failed_precondition, the header
+	// "Remint-Rejected-Queries" may name the queries that are the cause, as the set bits of a hexadecimal number.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
 	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
 	// shorter than the proofs of Read, and the client derives the values from it.
@@ -263,7 +264,8 @@ type LedgerServiceHandler interface {
 	Submit(context.Context, *connect.Request[v1.SubmitRequest], *connect.ServerStream[v1.SubmitResponse]) error
 	// GetReceipt returns the receipt of an executed transaction, or fails with not_found.
 	GetReceipt(context.Context, *connect.Request[v1.GetReceiptRequest]) (*connect.Response[v1.GetReceiptResponse], error)
-	// Read returns values with proofs, in the order of the queries.
+	// Read returns values with proofs, in the order of the queries. If it fails with failed_precondition, the header
+	// "Remint-Rejected-Queries" may name the queries that are the cause, as the set bits of a hexadecimal number.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
 	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
 	// shorter than the proofs of Read, and the client derives the values from it.

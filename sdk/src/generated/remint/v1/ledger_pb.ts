@@ -556,7 +556,7 @@ export const EntryIDSchema: GenMessage<EntryID> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 15);
 
 /**
- * An element of the list of the accounts that got a key under rules version 5.
+ * An element of the list of the accounts that got a key under rules version 5, or from version 7 on.
  *
  * @generated from message remint.v1.KeyHolderID
  */
@@ -2121,7 +2121,8 @@ export const LedgerService: GenService<{
     output: typeof GetReceiptResponseSchema;
   },
   /**
-   * Read returns values with proofs, in the order of the queries.
+   * Read returns values with proofs, in the order of the queries. If it fails with failed_precondition, the header
+   * "Remint-Rejected-Queries" may name the queries that are the cause, as the set bits of a hexadecimal number.
    *
    * @generated from rpc remint.v1.LedgerService.Read
    */
