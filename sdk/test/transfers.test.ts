@@ -51,7 +51,11 @@ test("a submission stream that times out inside a message keeps its whole receip
   const message = toBinary(SubmitResponseSchema, create(SubmitResponseSchema, { updates }));
   const envelope = Buffer.concat([Buffer.alloc(5), message]);
   envelope.writeUInt32BE(message.length, 1);
-  const body = new ReadableStream({ start: (controller) => { controller.enqueue(envelope.subarray(0, -1)); } });
+  const body = new ReadableStream({
+    start: (controller) => {
+      controller.enqueue(envelope.subarray(0, -1));
+    },
+  });
   const response = new Response(body, { headers: { "content-type": "application/connect+proto" } });
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(globalThis, "fetch", () => Promise.resolve(response));
