@@ -139,6 +139,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [ceremony](ceremony.md) | Generate the seal key in Pedersen rounds through a shared directory | For resharing: [resharing](resharing.md) |
 | [epochs](epochs.md) | End an epoch at a sealed, empty block, and restart the role | |
 | [resharing](resharing.md) | Reshare through the running nodes, with verifiable accusations | Absent holders: [absent-nodes](absent-nodes.md) |
+| [epoch-change-latency](epoch-change-latency.md) | Keep credit and authors through a change of epoch, and send its backlog in order | |
 | [address-changes](address-changes.md) | Sign the epoch that a move starts | |
 | [rules-versions](rules-versions.md) | Let each epoch name its rules | |
 | [upgrade](upgrade.md) | Refuse peers of another protocol version | Coordinated restarts: [staged-upgrades](staged-upgrades.md) |
