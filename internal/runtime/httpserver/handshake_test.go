@@ -96,8 +96,9 @@ func TestAFullQueueRefusesOnlyAddressesAboveTheirShare(t *testing.T) {
 		slots, floodAddress := newComputeSlots(1), netip.MustParseAddr("192.0.2.1")
 		playerAddress := findAddressInOtherQueue(slots, floodAddress)
 		require.NoError(t, slots.newTurn(ctx, floodAddress).acquireSlots())
-		require.Equal(t, 0, countRefusals(ctx, slots, floodAddress, maxWaitersPerSlot))
-		time.Sleep(maxBurstTime)
+		require.Equal(t, 0, countRefusals(ctx, slots, floodAddress, maxWaitersPerSlot/2))
+		time.Sleep(maxBurstTime) // The further turns get the lasting limit.
+		require.Equal(t, 0, countRefusals(ctx, slots, floodAddress, maxWaitersPerSlot/2))
 		require.Equal(t, 5, countRefusals(ctx, slots, floodAddress, 5))
 		require.Equal(t, 0, countRefusals(ctx, slots, playerAddress, 1))
 		require.Equal(t, 1, countRefusals(ctx, slots, playerAddress, 1))
