@@ -46,9 +46,42 @@ what a transaction's own earlier steps write. 4,096 fees took 1,637 rounds on re
 Steps now assume that unresolved transactions fail, once any atomic transaction with a chain has failed in the block. The tester's script takes 181 rounds, and 1 run for each slot instead of 3.5.
 Assuming that only in hedged sections gave 442 rounds and 3.6 runs, because each small block had to stall five times first. The test is `TestFailingAtomicTransactionsOnSlidingSetsRunAtOnce`.
 
-**Open.** A search over such patterns then found a true chain, in which each atomic transaction succeeds only because an earlier one has failed. It takes 0.22 rounds for each slot in the simulator, where its first uncommitted
-transaction is apparently always in flight, so that no stall is counted. On real threads a full block took 8.4 s and 3.1 runs for each slot, in one run at a load average of 80. `TestChainOfAtomicFailuresRunsInParallel` is its expected failure.
-Counting a transaction in flight as a stall would also hedge healthy blocks (reasoned). Letting a failed atomic transaction add depth needs new rules, and would let 4 fees congest an item without paying its price.
+## Further serial blocks
+
+A search over such patterns then found a true chain, in which each atomic transaction succeeds only because an earlier one has failed. After its fix, a model ran `BenchmarkSearchForCostlyBlocks/rounds` and found two more.
+None of the fixes changes an outcome.
+
+| Block | Cause | Fix | Rounds for each slot in the simulator |
+|---|---|---|---|
+| Chain of atomic failures | Its steps have distinct keys, so no failure counted as that of a chain, and every step waited for its writers. | Any failed atomic transaction starts the assumption that unresolved ones fail. | 0.22 to 0.014 |
+| Early failures: `reveal_packs` without a pack | A run that failed before it accessed its key did not raise `unchangedCount`, because the journal would add the key to the proof. A seal check gets no hedge. | The commit raises the count outside the journal. | 0.25 to 0.002 |
+| Rare writes: `add_limited_key` with new limits once in 64 | A success without the write did not raise that count either. | The same. | 0.40 to 0.05 |
+
+`BenchmarkCostlyBlocks`, 32,768 slots, three runs each. Those on 12 cores alternated, and other cores of the machine were busy:
+
+| Block | Before, 12 cores | After, 12 cores | After, 24 cores | Runs for each slot |
+|---|---|---|---|---|
+| Plain purchases | 0.19 to 0.27 s | 0.21 to 0.22 s | Not run | 1 |
+| Chain of atomic failures | 4.8, 4.9 and 11.3 s | 3.8 to 4.8 s | 2.2 to 2.3 s | 3.0 to 2.5 |
+| Early failures | 4.7 to 4.8 s | 0.4 to 0.7 s | 0.25 s | 0.25 |
+| Rare writes | 19, 19 and 37 s | 10.9 to 13.7 s | **8.3 to 8.6 s** | 6.0 |
+| Chain of failures | Unchanged | 4.2 s (one run) | **3.2 s** | 3.0 |
+
+On real threads the atomic chain was not serial, because hedges started there. Its gain is that of fewer runs.
+
+**Cost.** After a failed atomic transaction, two carts for each listing take 1.23 runs for each slot instead of 1.
+
+**Open.** The aim of 2 s is missed by the last two rows. Rare writes start the hedges, which then spend the whole budget of guesses on stale values: without hedges that block has 2.3 runs for each slot.
+`TestRareWritesOfOneKeyCauseFewRuns` is its expected failure.
+
+| Tried | Result |
+|---|---|
+| No hedge beyond the 8th operation of a plan on a key with two written values | 2.3 runs for that block, but 5.6 runs and 0.15 rounds for a variant from the search, with a second `add_limited_key` between the repeats. Not kept. |
+| A writer limit of 1 + `unchangedCount` | 5.9 runs |
+| Hedging after any failed atomic transaction | 0.009 rounds for the atomic chain, but 2.9 runs |
+| No long plan while many runs are in flight | Up to half of the plan steps, and no measurable time on 12 cores |
+
+Letting a failed atomic transaction add depth needs new rules, and would let 4 fees congest an item without paying its price (reasoned).
 
 ## Related suspicions
 
@@ -57,5 +90,5 @@ Counting a transaction in flight as a stall would also hedge healthy blocks (rea
   the 64 kB that a chunk allows for each slot. Only hashed keys would remove that, which needs a migration of the whole state.
 - **A batch's unverified count of log records** (read, not run). An overstated count halves its block's chunks, and an understated one makes resales `congested`, which clients resubmit.
 
-**Tests.** `execution.TestCostlyBlocksHaveBoundedWork`, `TestFailingAtomicTransactionsRunAtOnce`, `TestWrongGuessesHaveBoundedWork` and `TestRandomBlocksHaveBoundedWork`
+**Tests.** `execution.TestCostlyBlocksHaveBoundedWork`, `TestFailingAtomicTransactionsRunAtOnce`, `TestChainOfAtomicFailuresRunsInParallel`, `TestOperationsThatOmitTheirWriteRunInParallel`, `TestWrongGuessesHaveBoundedWork` and `TestRandomBlocksHaveBoundedWork`
 count runs and plan steps. The tester's script now passes.
