@@ -72,7 +72,24 @@ In three alternating runs the worst second had **988, 1,030 and 921 ms before, a
 
 With the collectors and gateways of this version and the other roles of 832d8504, or the reverse, a change caused no refusal and the audit passed. Old executors refuse the offers beyond the debt limit, which the authors repeat.
 
+## On 900 nodes
+
+One run, which also had other changes to admission and execution. The seconds had a p99 of **1,418 and 920 ms**, against a healthy 483, and nothing was refused.
+
+| Step | Half | 90% | Last | Half, before |
+|---|---|---|---|---|
+| The last block is sealed | 310 | | | 324 |
+| Verifiers enter | 383 | 395 | 409 | 415 |
+| Collectors enter, of which the save takes 10, 26 and 43 | 424 | 540 | 554 | 548 |
+| The first batch is proposed | 501 | | | 672 |
+| The backlog is proposed | about 700 | | 910 | about 1,200 |
+| Its receipts arrive | about 1,270 | | 1,490 | about 1,760 |
+
 ## What stands in the way
 
-The limit is twice the model's healthy p99. 575 ms of it is the time in which no batch can be ordered: the new clusters derive from the last seal, and that follows the seal of every earlier block.
-Only two committees that run at once would remove it, which [epochs](epochs.md) rejected. The other 250 ms are the larger blocks of the backlog.
+The worst second is at 2.9 times the healthy p99, so **the aim is missed.** The limit is 1.8 times.
+
+- For 575 ms no batch can be ordered: the new clusters derive from the last seal, and that follows the seal of every earlier block. Only two committees that run at once would remove that, which [epochs](epochs.md) rejected.
+  The transactions of the first three blocks with batches waited up to 860, 925 and 1,040 ms.
+- Some of the oldest requests took 200 to 320 ms from their gateway to a block, and so missed those three. The likely causes are the last tenth of the collectors and the handshakes, which the trace does not separate.
+- Those requests were in the next two blocks, which had 85 batches. Their chunks passed 350 and 410 ms after the draw, against 90 for an ordinary block. Smaller blocks help only if the leader knows the age of a batch's transactions.
