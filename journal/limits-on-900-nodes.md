@@ -46,3 +46,16 @@ These are the milliseconds after the proposal at which half of the nodes, 90% an
 ## Second question
 
 The first changes to admission, the executors, the verifiers and the epoch change were measured on one machine or in the model. Do they have the same effect on network H, and what is the next bottleneck?
+
+A build of main with the first versions of paced admission and of the executors' changes ran each case **once** on network H, with tracing on. It was on other machines than the first run,
+which lost less time, and had no baseline beside it, so it only guided the work. Its ledger was not checked. [runs/h-limits-draft](runs/h-limits-draft) has the timelines.
+
+| Case | Result | What it showed |
+|---|---|---|
+| 25,000 tx/s | p99 483 ms | |
+| 100,000 tx/s offered | 56,900 sealed a second, and an admitted p99 of 1,634 ms | The rate needed 8 s to pass 60,000, and then swung between 37,000 and 102,000. Workers idled for 18% of the time, verifiers for 23% and executors for 25% |
+| An epoch change | Two seconds with a p99 of 1,418 and 920 ms | |
+| An outage | 1,506 ms in the worst 10 s, and a seal gap of 808 ms | Worse than in the first run. Finalization paused for 400 ms, and the heights behind it reached the verifiers together |
+| The consensus nodes are paused for 5 s | No refusal. The next seconds sealed 6,900, 28,600, 34,100, 60,300 and 106,500 | |
+| The same for 15 s | The next seconds sealed 3,900, 1,200, 0, 28,200 and 62,100 | A second leader was rejected as late, and the first blocks had up to 105 chunks, whose checks took a second |
+| f Byzantine nodes in each role, from the peak | p99 894 ms over 15 s, and no refusal | |
