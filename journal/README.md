@@ -90,6 +90,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [joint-stages](joint-stages.md) | Charge each sampling stage only the risk that it adds | |
 | [excluded-verifiers](excluded-verifiers.md) | Subtract convicted verifiers from the population and from f, down to half of f | |
 | [stragglers](stragglers.md) | Count the sync in a verifier's weight, and charge replacements to the budget of hedges | |
+| [serial-timeouts](serial-timeouts.md) | Replace four timeouts at the onset of a failure by evidence that a node already has | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | [signature-lanes](signature-lanes.md), for the batches |

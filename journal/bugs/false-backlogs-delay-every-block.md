@@ -28,5 +28,25 @@ These are single runs of the model's small network, with 49 faulty verifiers of 
 **Cost.** With a slow tenth of honest machines, the p99 of five seeds went from 597, 572, 581, 576 and 811 to 601, 576, 605, 625 and 850. On network A it went from 1,014 to 869, and the p50 from 520 to 563.
 With two speeds at 33,000 tx/s, the wait went from 669 / 863 to 597 / 754. The cost with real processes is not measured.
 
-**What remains.** Near the capacity, or while the typical check exceeds 40 ms, a false backlog cannot be told from a true one. The last two rows show that, and
-`TestFalseBacklogsDoNotDelayTheMedianNearTheCapacity` is expected to fail. A weight that keeps falling while a backlog lasts might end it, and was not tried.
+**Near the capacity, they still raised the median** with most seeds. A model developer traced three causes:
+
+- An approval ended the probation even if it came 800 ms late, and a further miss during the ejection did not renew it. Chunks then counted on the liar again.
+- Executors leave a few failed verifiers without a demotion, so that the slowest machine can rest. Each chose others, by its own times of ejection, so all f stayed demoted.
+- Liars that returned with weight 1 took those few demotions.
+
+**Second fix.** An approval that is as late as a miss ends no probation, and a miss renews it. The index decides who is displaced, and verifiers on probation count as failed there.
+
+| p50 / p99 (ms) at 9,000 tx/s, seed | `silent` | `report-backlog`, before | After | `report-idle`, before | After |
+|---|---|---|---|---|---|
+| 2 | 503 / 604 | 551 / 978 | 541 / 731 | 580 / 1,079 | 554 / 686 |
+| 3 | 502 / 606 | 531 / 676 | 518 / 688 | 513 / 1,115 | 499 / 638 |
+| 4 | 617 / 788 | 841 / 1,157 | 619 / 714 | 876 / 1,187 | 629 / 781 |
+| 5 | 521 / 631 | 631 / 1,040 | 566 / 1,057 | 699 / 826 | 606 / 706 |
+
+With seeds 21 to 40, the median was 0.93 to 1.11 times that with silent verifiers. `late` verifiers cost slightly more: the mean of five seeds' medians rose from 445 to 469 ms.
+It was 505 ms in four seeds if any late approval kept the probation. All of this is the model.
+
+**Tests.** `TestProbationLastsUntilAnApprovalInTime`, `TestMissDuringAnEjectionRestartsTheProbation`, `TestExecutorsDisplaceTheSameEjectedOrReturningVerifiers` and `TestFalseReportsDoNotDelayTheMedianWithAnySeed`.
+The last one had a limit of 550 ms, which silent verifiers exceed with seed 4. It now has the same factor, 550 to 424, over the silent verifiers of each seed.
+
+**What remains.** A liar that is not on probation yet delays its blocks until its miss, so the p99 of a run is up to 1.9 times that with silent verifiers.
