@@ -12,9 +12,13 @@ With an equal number, `abandonFork` resets the tip to the gateway's own first bl
 With a higher number, `ApplyTransition` rejects the real transition, whose height is not above the gateway's base height.
 
 **Fix:** One check, `givenUpCheck`, now covers every role and every epoch of the network. A node asks consensus nodes for the transition into its epoch when it starts, and every 10 s while it knows no recent block.
-A consensus node *diverges* if that transition, or its tip in an earlier epoch, is later than the end of that epoch in the node's ledger. The node exits once more than f diverge. It keeps asking about the
-epoch in which it started until one node confirms it, so a [real transition that verifies in the given-up epoch](real-epoch-saved-after-a-given-up-one.md) hides nothing. No peer message has changed.
+A consensus node *diverges* if that transition, or its tip in an earlier epoch, is later than the end of that epoch in the node's ledger. The node exits once more than f diverge. After a start it compares
+each saved transition in turn, until f+1 or 4 nodes have the same, so a [real transition that verifies in the given-up epoch](real-epoch-saved-after-a-given-up-one.md) hides nothing. No peer message has changed.
 Consensus nodes now answer each other's `Subscribe` with a status. Those of 832d8504 drop it, so a consensus node learns only of their transitions.
+
+**A first version had three gaps,** which a model tester found with real processes. It compared only the last transition, so a node that had saved a real one before its exit ran on after a restart.
+One holder ended the check, even one with the same given-up epoch. And it needed a running role, so a node that the given-up change had removed never exited.
+`TestRestartedNodeFailsWithAGivenUpEpochBeforeMatchingOnes` and `TestNodeThatAGivenUpChangeRemovedFails` cover the first and the last.
 
 **Rejected, by reasoning:**
 
@@ -27,4 +31,4 @@ A gateway answers for the round trips that the check takes, with `/servingz` at 
 **Test:** `TestNodesWithDataOfAGivenUpEpochExit` with real processes, `TestGatewayInAGivenUpEpochFailsAfterAnotherChange`, `TestMemberInAGivenUpEpochFails`,
 `TestNodeFailsOnlyIfMoreThanFNodesHaveALaterTransition` and `TestNodeFailsAlthoughALaterTransitionFitsItsGivenUpEpoch`.
 
-**Cost:** After the first change of epoch, each start fetches one transition from 1 or 4 consensus nodes, and so does every 10 s of a halt.
+**Cost:** After the first change of epoch, a node fetches up to two transitions from 1 or 4 consensus nodes every 10 s: after a start until it has compared all, during a halt, and while it has no role.

@@ -18,19 +18,20 @@ const followUpCount = 3
 // that epoch's end in this node's ledger. Its transition shows that, or its tip if it is still in that epoch. No late or restored node
 // diverges, nor one that has itself kept a given-up epoch. Nothing is verified, because one of more than f diverged nodes is honest.
 type givenUpCheck struct {
-	// epoch is that in which the node started, or found itself stale. A later transition of the network can verify in a given-up
-	// epoch, so the latest one would not tell.
+	// epoch descends to 0 from that in which the node started, or found itself stale. A later transition of the network can verify
+	// in a given-up epoch, so the latest one would not tell.
 	epoch uint64
-	// isConfirmed is true once a consensus node has had the same transition into epoch.
-	isConfirmed bool
+	// holders have the same transition into epoch. One may have kept the same given-up epoch, so it takes several.
+	holders map[peer.ID]bool
 	// isAsked holds the nodes of the latest round, whose answers alone count.
 	isAsked, hasDiverged map[peer.ID]bool
 }
 
-// startGivenUpCheck must be called when a role has started. Only the first call has an effect.
+// startGivenUpCheck begins the check once the node has no retained epochs. It needs no role, because the given-up change may have
+// removed the node. Later calls have no effect.
 func (s *Supervisor) startGivenUpCheck() {
-	if s.givenUp.isAsked == nil {
-		s.givenUp = givenUpCheck{epoch: s.Committee.Epoch, isAsked: map[peer.ID]bool{}, hasDiverged: map[peer.ID]bool{}}
+	if s.givenUp.isAsked == nil && s.retained == nil {
+		s.givenUp = givenUpCheck{epoch: s.Committee.Epoch, holders: map[peer.ID]bool{}, isAsked: map[peer.ID]bool{}, hasDiverged: map[peer.ID]bool{}}
 		s.addStatusRoute()
 		s.startGivenUpRound()
 		node.Repeat(s.env, silenceTimeout, s.startGivenUpRound)
@@ -44,8 +45,11 @@ func (s *Supervisor) addStatusRoute() {
 	})
 }
 
-// isStale reports whether the running role knows no recent block.
+// isStale reports whether the node has no role that knows a recent block.
 func (s *Supervisor) isStale() bool {
+	if !s.isRunning {
+		return true
+	}
 	if s.env.Self().Role == peer.Gateway || s.GetOpenTimeMs == nil {
 		return s.IsCurrent != nil && !s.IsCurrent()
 	}
@@ -55,14 +59,15 @@ func (s *Supervisor) isStale() bool {
 // startGivenUpRound asks few nodes, because a halt makes all nodes stale, and a transition can be large.
 func (s *Supervisor) startGivenUpRound() {
 	c := &s.givenUp
-	if clear(c.isAsked); !s.isRunning {
-		return
+	if clear(c.isAsked); len(c.holders) > min(s.Committee.GetFaultBound(peer.Consensus), followUpCount) {
+		c.epoch--
+		clear(c.holders)
 	}
-	if (c.isConfirmed || c.epoch == 0) && s.isStale() {
-		c.epoch, c.isConfirmed = s.Committee.Epoch, false
+	if c.epoch == 0 && s.isStale() {
+		c.epoch = s.Committee.Epoch
 	}
 	switch {
-	case c.isConfirmed || c.epoch == 0:
+	case c.epoch == 0 || s.suspensionErr != nil:
 	case s.env.Self().Role.HasState():
 		s.queryConsensusNodes(1 + followUpCount)
 	default:
@@ -70,16 +75,18 @@ func (s *Supervisor) startGivenUpRound() {
 	}
 }
 
-// queryConsensusNodes requests the transition into givenUp.epoch from nodeCount further nodes. It also reveals the node's epoch,
-// which a node in an earlier one answers with its own.
+// queryConsensusNodes requests the transitions into givenUp.epoch and the node's epoch from nodeCount further nodes. It also reveals
+// the latter, which a node in an earlier one answers with its own.
 func (s *Supervisor) queryConsensusNodes(nodeCount int) {
 	c := &s.givenUp
-	members := s.sampleMembers(peer.Consensus, func(id peer.ID) bool { return c.isAsked[id] || c.hasDiverged[id] || id == s.env.Self() })
+	members := s.sampleMembers(peer.Consensus, func(id peer.ID) bool {
+		return c.isAsked[id] || c.holders[id] || c.hasDiverged[id] || id == s.env.Self()
+	})
 	members = members[:min(len(members), nodeCount)]
 	for _, id := range members {
 		c.isAsked[id] = true
 	}
-	for _, epoch := range []uint64{c.epoch - 1, s.Committee.Epoch} {
+	for _, epoch := range []uint64{c.epoch - 1, s.Committee.Epoch - 1, s.Committee.Epoch} {
 		s.sendLimited(&transitionRequest{Epoch: epoch}, epoch, members...)
 	}
 }
@@ -103,10 +110,10 @@ func (s *Supervisor) checkEarlierStatus(sender peer.ID, envelope *Envelope) {
 }
 
 func (s *Supervisor) checkEarlierTransition(sender peer.ID, notice *transitionNotice) {
-	if c := &s.givenUp; c.isAsked[sender] && notice.Epoch == c.epoch-1 {
-		c.isConfirmed = c.isConfirmed || notice.Transition.IsSameAs(s.Committee.FindByEpoch(c.epoch).Transition)
-		s.checkOpenTime(sender, notice.Epoch, getLastResult(&notice.Transition).TimeMs)
+	if c := &s.givenUp; c.isAsked[sender] && notice.Epoch == c.epoch-1 && notice.Transition.IsSameAs(s.Committee.FindByEpoch(c.epoch).Transition) {
+		c.holders[sender] = true
 	}
+	s.checkOpenTime(sender, notice.Epoch, getLastResult(&notice.Transition).TimeMs)
 }
 
 // hasEndedBefore reports whether the node has left epoch with a block that is earlier than timeMs.

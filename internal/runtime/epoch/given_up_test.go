@@ -128,6 +128,35 @@ func TestNodeFailsAlthoughALaterTransitionFitsItsGivenUpEpoch(t *testing.T) {
 	require.ErrorContains(t, world.Err(), "epoch 1 is of another ledger with this genesis")
 }
 
+func TestRestartedNodeFailsWithAGivenUpEpochBeforeMatchingOnes(t *testing.T) {
+	first := makeFirstEpoch(t)
+	third := endEpochAt(t, endEpochAt(t, first, 10, endTimeMs+1), 200, endTimeMs+2)
+	saved := *third
+	saved.Previous = endEpochAt(t, first, 100, endTimeMs)
+	world := simulation.NewWorld(1, simulation.Options{})
+	startNode(t, world, consensusID, verifierID, third)
+	startNode(t, world, verifierID, consensusID, &saved)
+	world.RunFor(time.Minute)
+	require.ErrorContains(t, world.Err(), "epoch 1 is of another ledger with this genesis")
+}
+
+func TestNodeThatAGivenUpChangeRemovedFails(t *testing.T) {
+	first := makeFirstEpoch(t)
+	second := endEpochAt(t, first, 10, endTimeMs+1)
+	run := func(saved *protocol.Committee) error {
+		world := simulation.NewWorld(1, simulation.Options{})
+		startNode(t, world, consensusID, executorID, second)
+		// No member has the zero NodeKey, so no role starts.
+		world.AddNode(verifierID, func(env node.Env) error {
+			return NewSupervisor(env, Config{Committee: saved, Host: &testNode{}}).Start()
+		})
+		world.RunFor(time.Minute)
+		return world.Err()
+	}
+	require.NoError(t, run(second))
+	require.ErrorContains(t, run(endEpochAt(t, first, 100, endTimeMs)), "another ledger with this genesis")
+}
+
 // runAmongTransitions returns the failure of a stale node of role in epoch 1, which began at endTimeMs, or nil.
 // The consensus nodes have transitions with timesMs, or are in epoch 0 with a late tip for a time of 0.
 func runAmongTransitions(t *testing.T, seed uint64, role peer.Role, timesMs []uint64) error {

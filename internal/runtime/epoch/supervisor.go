@@ -161,6 +161,7 @@ func (s *Supervisor) Start() error {
 		}
 		s.stopped[0], s.stopped = nil, s.stopped[1:]
 	}
+	s.startGivenUpCheck()
 	identity, err := s.prepareScope()
 	if err != nil {
 		s.pollTransition(err)
@@ -178,7 +179,6 @@ func (s *Supervisor) Start() error {
 		if role := s.env.Self().Role; (role == peer.Consensus || role == peer.Executor) && s.Committee.Epoch > 0 {
 			node.Repeat(s.scope, announceInterval, s.announceEpoch)
 		}
-		s.startGivenUpCheck()
 		s.deliverBuffered()
 	}
 	return nil
