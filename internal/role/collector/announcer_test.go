@@ -39,3 +39,25 @@ func TestAnnouncementReachesNearAndDistantLeadersTogetherWhileTheirRequestsLast(
 	}
 	require.Equal(t, map[peer.ID][]time.Time{near: {dueAt}, distant: {dueAt}}, arrivals)
 }
+
+func TestAuthorAnnouncesNothingWhileItsClusterLacksAMajority(t *testing.T) {
+	f := newFixture(t)
+	f.separateSites()
+	leader, announcementCount := f.nodes[peer.ID{Role: peer.Consensus, Index: 1}].Env(), 0
+	node.Handle(leader, func(peer.ID, *protocol.BatchAnnouncement) { announcementCount++ }, peer.Collector)
+	isAnnounced := func(duration time.Duration) bool {
+		announcementCount = 0
+		leader.Send(&protocol.AnnouncementRequest{}, authorID)
+		f.runFor(2 * siteDelay)
+		f.sendRequest(0, f.makeTransactions(1))
+		f.runFor(duration)
+		return announcementCount > 0
+	}
+	require.True(t, isAnnounced(200*time.Millisecond))
+	f.setFault(silent, peer.Collector, 2, 3, 5, 6)
+	require.True(t, isAnnounced(100*time.Millisecond))
+	require.False(t, isAnnounced(5*time.Second), "the earlier batch is overdue")
+	clear(f.faults)
+	require.False(t, isAnnounced(5*time.Second), "the earlier batches were abandoned")
+	require.True(t, isAnnounced(5*time.Second))
+}

@@ -60,13 +60,24 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	c.certifications[fingerprint] = state
 	c.assemblers.recordOffer()
 	c.sendOffer(state, 1)
-	if len(assemblers) > 0 {
+	if len(assemblers) > 0 && c.expectsCertificate() {
 		c.announcer.announceBatch(batch.Header)
 	}
 	c.openSettlement(batch.Header, fingerprint, submissions)
 	for _, s := range submissions {
 		s.fingerprint = fingerprint
 	}
+}
+
+// expectsCertificate reports whether a new batch will probably be certified in time. An author whose cluster has lost its
+// majority keeps running, and each of its announcements could fail a view.
+func (c *Collector) expectsCertificate() bool {
+	for _, state := range c.certifications {
+		if state.certificate == nil && c.env.Now().Sub(state.startedAt) > c.announcer.certifyDuration {
+			return false
+		}
+	}
+	return !c.hasAbandonedBatch
 }
 
 func (c *Collector) sendOffer(state *certification, attempt int) {
@@ -91,6 +102,7 @@ func (c *Collector) endCertification(state *certification) {
 
 func (c *Collector) abandonBatch(state *certification) {
 	c.endCertification(state)
+	c.hasAbandonedBatch = true
 	c.metrics.abandonedBatches.Inc()
 	// The failure counts as a sample, so that timeouts grow on a network that is merely slow.
 	c.recordDuration(c.env.Now().Sub(state.startedAt))
@@ -114,6 +126,7 @@ func (c *Collector) publishCertificate(state *certification, certificate *protoc
 	if state.certificate == nil {
 		duration := c.env.Now().Sub(state.startedAt)
 		c.recordDuration(duration)
+		c.hasAbandonedBatch = false
 		c.metrics.certifyTimer.Observe(duration)
 		c.metrics.certificates.Inc()
 		for _, s := range state.submissions {

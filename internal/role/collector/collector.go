@@ -73,7 +73,9 @@ type Collector struct {
 	assemblies     map[protocol.BatchHeader]*assembly
 	assemblyCounts map[peer.ID]int
 	announcer      *announcer
-	assemblers     *assemblerChoice
+	// hasAbandonedBatch lasts until the next certificate.
+	hasAbandonedBatch bool
+	assemblers        *assemblerChoice
 
 	metrics metrics
 }

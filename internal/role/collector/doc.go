@@ -12,7 +12,8 @@
 // it after one wide-area delay, and the author's after three.
 //
 // The leader sends an AnnouncementRequest. It gets a BatchAnnouncement one voting round before the
-// last site is expected to have the certificate, and may then propose the batch.
+// last site is expected to have the certificate, and may then propose the batch. An author announces nothing
+// while an earlier certificate is overdue.
 //
 // Executors charge the collector for each batch (package credit), so it charges the gateways. It accepts
 // only the part of a request that the gateway can afford, and refunds it after the executors' BatchOutcomes.
