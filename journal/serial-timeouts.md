@@ -29,7 +29,10 @@ The column before the onset is the model's, because the leader's trace ended wit
 
 ## Results
 
-**None of these figures is from 900 nodes.** Cells are the p99 and the longest seal gap in ms, in one run of the model of H for 3 or 4 s at 25,000 tx/s. Faults begin at the peak.
+On 900 nodes, **one run** with these and other changes had a healthy p99 of 483 ms, and 894 ms with Byzantine nodes that began at the peak. **Its outage was worse,** with seconds of 1,698 and 1,504 ms and a seal gap of 808,
+because [an announced batch failed a view](bugs/doomed-batch-fails-a-view.md).
+
+The cells below are the p99 and the longest seal gap in ms, in one run of the model of H for 3 or 4 s at 25,000 tx/s. Faults begin at the peak.
 The healthy p99 is 429 before and 436 after. The changes were not tuned on seeds 6 to 8, and both columns also differ by [the fix for false reports](bugs/false-backlogs-delay-every-block.md).
 
 | Scenario, seed | Before | After |
