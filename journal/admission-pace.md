@@ -56,7 +56,7 @@ Without each of these, tests failed: the rise of a cold pipeline's rate, the hys
 
 ## Results
 
-**Network H,** one run each, with 100,000 tx/s offered for 20 s. The second had an earlier version of this change, and cheaper verification too.
+**Network H,** one run each, with 100,000 tx/s offered for 20 s. The second had an earlier version of this change, and other changes of main too.
 
 | | Sealed per second | Single seconds | Admitted p99 | Stall of 5 s at 25,000 tx/s |
 |---|---|---|---|---|
@@ -75,13 +75,24 @@ So this network seals up to 14% less, probably because its shorter backlog makes
 A traced run with a p99 of 9.8 s showed a case that the test pipeline lacked, and that probably caused the 3.9 s too. The client stopped sending to a gateway that held 13 s of its work. The backlog then no longer grew,
 and was served. A lasting excess of 3 s is now an overload without growth.
 
+The final code, in single runs of 16 to 20 s:
+
+| Offered per second | Sealed per second | Seconds more than 20% from the mean | Admitted p99 (s) |
+|---|---|---|---|
+| 1,500 | 1,197 | 6 of 16 | 2.3 |
+| 4,000 | 1,073 | 5 of 12 | 2.2 |
+| 4,000, half of it through two followers | 972 | 2 of 12 | 2.0 |
+| 10,000 | 1,018 | 0 of 12 | 1.9 |
+
+With up to 8 copies of 1,200 tx/s within the capacity, the p99 was 437 ms, against 486 before, in one pair.
+
 **Test pipeline,** with other seeds than those of the tests:
 
 | Case | Runs that miss: before | After |
 |---|---|---|
 | A stall of 2 s at 84% of the capacity: a refusal | 2 of 20 | 0 of 120 |
-| Merged blocks at 1.8 times the capacity: p99 above 2 s | Most | 0 of 60 |
-| Bursts at 1.23 times, without and with a gap of 1.3 s: p99 above 2.5 s | Over half | 10 and 18 of 100 |
+| Merged blocks at 1.8 times the capacity: p99 above 2 s | 60 of 60 | 0 of 60 |
+| Bursts at 1.23 times, without and with a gap of 1.3 s: p99 above 2.5 s | 61 and 75 of 100 | 10 and 18 of 100 |
 | Cold steps and outages within the capacity: a refusal | Not counted | 2 of 540, both at a latency of 1.25 s |
 
 The small drop-day model now seals about 18,000 tx/s, so the 19,000 of `TestAdmittedWaitIsBoundedInOverload` are hardly an overload. With one of three seeds, an earlier version admitted the backlog of the onset there after 6.6 s.
