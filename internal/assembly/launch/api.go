@@ -82,3 +82,14 @@ func (n *runningNode) startAPI(ctx context.Context, group *errgroup.Group, addre
 	})
 	return nil
 }
+
+// exportListener passes the API's listener to the staged binary. A gateway that is stopping must not switch, and an error would
+// end its drain and fail the process, so it returns only once ctx has ended.
+func (n *runningNode) exportListener(ctx context.Context) error {
+	// isStopping is set before a drain closes the listener.
+	if err := upgrade.ExportListener(n.apiListener); !n.isStopping.Load() {
+		return err
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}

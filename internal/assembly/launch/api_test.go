@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,17 @@ func TestAStoppingGatewayIsNotServing(t *testing.T) {
 	n.drainAPI()
 	require.ErrorContains(t, n.checkServing(t.Context()), "stopping")
 	require.NoError(t, group.Wait())
+}
+
+func TestAStoppingGatewayNeitherSwitchesNorFailsBeforeItsEnd(t *testing.T) {
+	var group errgroup.Group
+	n := &runningNode{env: inlineEnv{}}
+	require.NoError(t, n.startAPI(t.Context(), &group, "127.0.0.1:0", httpserver.Config{Handler: http.NotFoundHandler()}))
+	n.drainAPI()
+	require.NoError(t, group.Wait())
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, n.exportListener(ctx), context.DeadlineExceeded)
+	})
 }

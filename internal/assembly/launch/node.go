@@ -125,7 +125,7 @@ func startNode(
 			if err := genesisfile.SaveTransition(directory.Path, epoch, transition); err != nil || n.apiListener == nil {
 				return err
 			}
-			return upgrade.ExportListener(n.apiListener)
+			return n.exportListener(ctx)
 		}
 		n.switcher.RequireVersions(required, prepare)
 		go watchPeerProtocol(ctx, committee, required, func(later protocol.Versions) {

@@ -21,6 +21,8 @@ type connection struct {
 	listener    *limitedListener
 	releaseSlot func()
 	isTrusted   bool
+	// firstUse removes the connection from the listener's unusedCount.
+	firstUse sync.Once
 
 	mutex sync.Mutex
 	// inputBytes is the bytes read less those written, since the last complete response.
@@ -59,9 +61,12 @@ func (c *connection) Close() error {
 	c.isClosed = true
 	c.setInput(0)
 	c.mutex.Unlock()
+	c.markUsed()
 	defer c.releaseSlot()
 	return c.Conn.Close()
 }
+
+func (c *connection) markUsed() { c.firstUse.Do(func() { c.listener.unusedCount.Add(-1) }) }
 
 // addInput changes inputBytes by byteCount, and reports whether the connection may continue.
 func (c *connection) addInput(byteCount int) bool {
@@ -122,7 +127,7 @@ func CloseClientConnection(ctx context.Context) {
 func settleInput(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		c := request.Context().Value(connectionKey{}).(*connection)
-		if request.ProtoMajor == 1 {
+		if c.markUsed(); request.ProtoMajor == 1 {
 			c.resetInput(true)
 		} else {
 			request.Body = settlingBody{request.Body, c}

@@ -12,9 +12,11 @@ import (
 const (
 	// drainTimeout bounds a drain. It exceeds the wait of an admitted transaction in an overload.
 	drainTimeout = 5 * time.Second
-	// drainIdleTime without a request ends a drain. It covers the handshake of a connection that was just accepted,
-	// and the writes that net/http makes after a handler has returned.
+	// drainIdleTime without a request ends a drain. It covers the writes that net/http makes after a handler has returned.
 	drainIdleTime = 250 * time.Millisecond
+	// firstRequestTimeout, from the last accepted connection, bounds a drain's wait for those without a request, which may
+	// stay silent. It covers a handshake of two round trips on a slow link, and a retransmission.
+	firstRequestTimeout = 3 * time.Second
 )
 
 // drainingListener stops a server without losing the answers to its requests. http.Server.Shutdown would wait for
@@ -51,8 +53,9 @@ func (l *drainingListener) trackRequests(next http.Handler, endlessPaths []strin
 	})
 }
 
-// drainRequests refuses new connections, and returns once no request has been open for drainIdleTime, or after drainTimeout.
-func (l *drainingListener) drainRequests() {
+// drainRequests refuses new connections, and returns once no request has been open for drainIdleTime and isRequestExpected
+// returns false, or after drainTimeout.
+func (l *drainingListener) drainRequests(isRequestExpected func() bool) {
 	ctx, cancel := context.WithTimeout(l.ctx, drainTimeout)
 	defer cancel()
 	l.isDraining.Store(true)
@@ -64,7 +67,8 @@ func (l *drainingListener) drainRequests() {
 		case <-ctx.Done():
 			return
 		}
-		if l.startedCount.Load() == endedCount {
+		// A first request is counted before it is no longer expected.
+		if !isRequestExpected() && l.startedCount.Load() == endedCount {
 			return
 		}
 	}

@@ -111,6 +111,38 @@ func TestDrainAnswersAConnectionInItsHandshake(t *testing.T) {
 	})
 }
 
+func TestDrainAnswersADistantClientInItsHandshake(t *testing.T) {
+	for _, delay := range []time.Duration{350 * time.Millisecond, 2 * time.Second} {
+		runWithEachProtocol(t, func(t *testing.T, f *drainFixture) {
+			f.handshakeDelay = delay
+			duration, err := f.drainDuringRequest(t, "/0s")
+			require.NoError(t, err)
+			require.LessOrEqual(t, duration, delay+3*drainIdleTime)
+		})
+	}
+}
+
+func TestDrainWaitsForASilentConnectionOnlyWhileItIsNewAndOpen(t *testing.T) {
+	for name, test := range map[string]struct {
+		age, expected time.Duration
+		isClosed      bool
+	}{"new": {0, firstRequestTimeout, false}, "old": {firstRequestTimeout, drainIdleTime, false}, "closed": {0, drainIdleTime, true}} {
+		runWithEachProtocol(t, func(t *testing.T, f *drainFixture) {
+			client, server := net.Pipe()
+			defer client.Close()
+			f.listener.accepted <- server
+			if time.Sleep(test.age); test.isClosed {
+				require.NoError(t, client.Close())
+			}
+			synctest.Wait()
+			startTime := time.Now()
+			close(f.drain)
+			require.NoError(t, <-f.served)
+			require.Equal(t, test.expected, time.Since(startTime), name)
+		})
+	}
+}
+
 func TestDrainIsBounded(t *testing.T) {
 	for path, expected := range map[string]time.Duration{"/24h": drainIdleTime, "/1h": drainTimeout} {
 		runWithEachProtocol(t, func(t *testing.T, f *drainFixture) {

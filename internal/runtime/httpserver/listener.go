@@ -2,6 +2,8 @@ package httpserver
 
 import (
 	"net"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -16,6 +18,9 @@ type limitedListener struct {
 	trustedProxies           Proxies
 	connections, largeInputs *transport.AddressLimiter
 	accepted, refused        prometheus.Counter
+	// unusedCount counts the open connections that have had no request.
+	unusedCount    atomic.Int64
+	lastAcceptTime atomic.Pointer[time.Time]
 }
 
 func newLimitedListener(tcp net.Listener, config *Config) *limitedListener {
@@ -43,9 +48,16 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		l.accepted.Inc()
 		isTrusted := l.trustedProxies.containsAddress(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
 		if release, admitted := l.connections.AcquireSlot(tcp, isTrusted); admitted {
+			l.lastAcceptTime.Store(new(time.Now()))
+			l.unusedCount.Add(1)
 			return &connection{Conn: tcp, listener: l, releaseSlot: release, isTrusted: isTrusted}, nil
 		}
 		l.refused.Inc()
 		_ = tcp.Close() // Nothing was sent on it.
 	}
+}
+
+// isFirstRequestExpected reports whether a connection may be in its handshake, or have its first request in flight.
+func (l *limitedListener) isFirstRequestExpected() bool {
+	return l.unusedCount.Load() > 0 && time.Since(*l.lastAcceptTime.Load()) < firstRequestTimeout
 }

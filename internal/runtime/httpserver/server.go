@@ -101,7 +101,7 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 	go func() {
 		select {
 		case <-config.Drain:
-			draining.drainRequests()
+			draining.drainRequests(limited.isFirstRequestExpected)
 			cancel()
 		case <-ctx.Done():
 		}
