@@ -42,7 +42,7 @@ holds its slot in the run queue about as long as a handshake does.
 **Rejected, by reasoning.** `http.Server.Shutdown` waits for streams and silent connections, and drops the first request of a new connection. Serving the newest handshakes first would keep the
 others open until a timeout, so clients would change their gateway later.
 
-**Not fixed.** A gateway that is far behind still refuses, which is right: clients then use another, and so does a balancer that watches `/servingz`. The generator's players do neither.
+**Not fixed.** A gateway that is far behind still refuses, which is right: clients then use another, and so does a balancer that watches `/servingz`, which [fails sooner](starved-gateway-stayed-in-service.md). The generator's players do neither.
 Why those two machines were so slow is unknown. A switch to a staged binary replaces the process without a drain.
 In one of 13 pauses of 2 s, one connection ended after its response had begun. The suspect is the fixed timeout of 2 s that net/http has for a connection's first
 HTTP/2 frame, which a pause can expire. It did not recur with the log that would have shown it.

@@ -55,7 +55,8 @@ func (r *Replica) ListUpstreams() []peer.ID { return r.upstreams.ListActive() }
 
 func (r *Replica) getProgress() upstream.Progress {
 	progress := upstream.Progress{
-		IsReady: r.IsReady(), Latest: r.follower.GetLatestSeal().Header, LedgerHeight: r.ledger.getHeight(),
+		IsReady: r.IsReady() && r.CheckLag() == nil, Latest: r.follower.GetLatestSeal().Header, NetworkHeight: r.GetNetworkHeight(),
+		LedgerHeight: r.ledger.getHeight(), LedgerTimeMs: r.ledger.seal.Header.TimeMs, HasNextBlock: r.assembledHeight > r.ledger.getHeight(),
 		IsBusy: r.retryScheduled || len(r.window.listComplete()) > 0,
 	}
 	if snapshot := r.snapshots.GetProgress(); snapshot != nil {

@@ -79,6 +79,8 @@ type Replica struct {
 	// assembledHeight is the last height that OnAssembled received.
 	assembledHeight  uint64
 	prefetchJobCount int
+	// recoveryHeight is the height at which CheckLag passes again.
+	recoveryHeight uint64
 }
 
 // Follow restores the sealed state from disk and then keeps it at the latest seal.
@@ -120,6 +122,7 @@ func (r *Replica) startStream() {
 		r.poll, r.executorPoll = r.follower.StartPoll(r.advanceReplica), nil
 	}
 	r.startFeed()
+	r.startLagMonitor()
 	r.window.onPart = func(height uint64, part *checkedPart) {
 		r.prefetchPart(height, part)
 		r.pushPart(part.message)

@@ -15,7 +15,7 @@
 //
 // An announcement proves nothing, so the Set also watches the result. If seals stop or are old, it asks one random consensus node
 // whether the network is ahead, and otherwise a halt would send every follower to the members. If that is so, or the ledger
-// does not keep up with the seals, it ejects the upstreams in use.
+// does not keep up with the seals that it has or that finalized blocks prove, it ejects the upstreams in use.
 //
 // # What still needs the members
 //

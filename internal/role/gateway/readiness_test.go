@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -94,5 +95,22 @@ func TestLatestAnswersEndAfter20SecondsWithoutOrdering(t *testing.T) {
 			n.members[id].Restart()
 		}
 		n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+	})
+}
+
+func TestLaggingGatewayIsNotServingButStillAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetworkWithOptions(t, networkOptions{blockIntervalMs: 400})
+		g := n.addGateway(gateway.Start)
+		isServing := func() bool { return health.GetLevel(g.CheckReady()) >= health.Serving }
+		n.waitUntil("the gateway is serving", isServing)
+		n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return from.Role != peer.Executor || to != g.node.ID() })
+		require.True(t, n.world.RunUntil(func() bool { return !isServing() }, 6*time.Second))
+		require.ErrorContains(t, g.CheckReady(), "lagging")
+		for procedure, body := range latestRequests {
+			require.Equal(t, http.StatusOK, startRequest(g, procedure, body).Code, procedure)
+		}
+		n.world.SetFilter(nil)
+		n.waitUntil("the gateway is serving again", isServing)
 	})
 }
