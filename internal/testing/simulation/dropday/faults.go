@@ -117,9 +117,21 @@ func (n *network) drawMachines(divisor int) (drawn []*machine) {
 
 // slowTenth runs a tenth of the machines at slowSpeed for period.
 func (n *network) slowTenth(period time.Duration) {
-	for _, m := range n.drawMachines(10) {
+	machines := n.drawMachines(10)
+	for _, m := range machines {
 		n.reduceSpeed(m, slowSpeed, period)
 	}
+	n.slowedVerifiers = append(n.slowedVerifiers, n.selectVerifiers(machines))
+}
+
+// selectVerifiers returns the verifiers that run on machines.
+func (n *network) selectVerifiers(machines []*machine) (verifiers bitmap.Bitmap) {
+	for _, m := range n.members[peer.Verifier] {
+		if slices.Contains(machines, m.machine) {
+			verifiers.Set(m.ID().Index)
+		}
+	}
+	return verifiers
 }
 
 // slowMachines slows another tenth of the machines in each period.
@@ -132,11 +144,7 @@ func (n *network) slowMachines(period time.Duration) {
 // One executor returns with an empty disk.
 func (n *network) scheduleOutage(period time.Duration, includesLeader bool) {
 	machines := n.drawMachines(4)
-	for _, m := range n.members[peer.Verifier] {
-		if slices.Contains(machines, m.machine) {
-			n.stoppedVerifiers.Set(m.ID().Index)
-		}
-	}
+	n.stoppedVerifiers = n.selectVerifiers(machines)
 	var leader *machine
 	n.world.AddObserver(func(from, _ peer.ID, message node.Message) {
 		if _, isProposal := message.(*simplex.Proposal); isProposal {

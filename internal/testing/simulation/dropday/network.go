@@ -138,6 +138,8 @@ type network struct {
 	members             [peer.RoleCount][]*member
 	faultsOnlyVerifiers bool
 	stoppedVerifiers    bitmap.Bitmap
+	// slowedVerifiers has an element for each call of slowTenth.
+	slowedVerifiers []bitmap.Bitmap
 	// approvedChanges holds the JSON form of each change that ends epoch 0.
 	approvedChanges [][]byte
 }

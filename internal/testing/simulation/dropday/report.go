@@ -27,6 +27,8 @@ type Report struct {
 	Seconds                   []Second
 	// StoppedVerifiers holds those of an outage.
 	StoppedVerifiers bitmap.Bitmap
+	// SlowedVerifiers holds those of each period with slow machines.
+	SlowedVerifiers []bitmap.Bitmap
 	// Roles omits the nodes that restarted.
 	Roles monitor.Report
 }
@@ -35,7 +37,8 @@ type Report struct {
 type Second struct {
 	// ReceiptCount is that of the receipts which arrived in this second.
 	ReceiptCount int
-	Demoted      bitmap.Bitmap
+	// Demoted is that of the last finalized block, and DemotedInAnyBlock the union over all proposals of this second.
+	Demoted, DemotedInAnyBlock bitmap.Bitmap
 	// Failed has a verifier if any executor gave it weight 0 in this second. The other demoted ones rest.
 	Failed bitmap.Bitmap
 	// Frozen holds the verifiers whose machine paused, or had overlapping stalls, in this second.

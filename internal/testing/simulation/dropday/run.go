@@ -17,6 +17,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/role/executor"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/topology"
@@ -132,21 +133,24 @@ func (g *generator) measureLoad(duration time.Duration) (*Report, error) {
 		return nil, err
 	}
 	g.takeFrozenVerifiers()
-	var flagged bitmap.Bitmap
+	var flagged, demoted bitmap.Bitmap
 	g.world.AddObserver(func(_, to peer.ID, message node.Message) {
 		if sent, isReport := message.(*protocol.DemotionReport); isReport && to.Index == 0 {
 			flagged = flagged.Union(sent.Flagged)
+		} else if proposal, isProposal := message.(*simplex.Proposal); isProposal {
+			demoted = demoted.Union(g.committee.Sampling().DecodePopulation(proposal.Block.Header.ChainState.Demoted).Demoted)
 		}
 	})
 	for range duration / time.Second {
-		flagged = nil
+		flagged, demoted = nil, nil
 		cpuTime := g.sumVerifierTime()
 		g.world.RunFor(time.Second)
 		report.Seconds = append(report.Seconds, Second{
-			Demoted: g.getDemoted(), Failed: flagged, Frozen: g.takeFrozenVerifiers(),
+			Demoted: g.getDemoted(), DemotedInAnyBlock: demoted, Failed: flagged, Frozen: g.takeFrozenVerifiers(),
 			VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds(),
 		})
 	}
+	report.SlowedVerifiers = g.slowedVerifiers
 	after, err := g.takeSnapshots()
 	if err != nil {
 		return nil, err
