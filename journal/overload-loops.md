@@ -58,6 +58,20 @@ Each option alternated three times with the version before it. Other jobs distur
 
 The last pairs executed 11,000, 20,800 and 18,700 tx/s before, and 22,400, 18,500 and 22,900 after. With `--work 5000` and saturated workers, three pairs showed no difference beyond a noise of 30%.
 
+## The first block after a stall
+
+On H, all consensus nodes were paused for 15 s at 25,000 tx/s, once. From their resumption, leaders changed for 1.2 s. The first block then had 32,768 transactions, because a leader's budget grew with its parent's age.
+That is too many for early execution. The block took 0.55 s to execute while the verifiers idled, and 1.1 s to verify, so it was sealed after 3 s. The gateways then admitted almost nothing for 2 s.
+
+The budget for the parent's age now fills a block only to 12,288 transactions. These are three seeds of the **model**, with `-network H -work 700 -scenario stall -period 4s -duration 11s`:
+
+| | Sealed in the second after that of the resumption | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| Before | 28,000, 44,000, 51,000 | 1,925, 2,074, 1,817 | 5,962, 5,811, 5,737 |
+| After | 49,000, 66,000, 59,000 | 1,853, 1,499, 1,544 | 5,715, 5,320, 5,344 |
+
+A lower limit on every block was only reasoned about. Voters do not blame a leader for what a full block omits, so a faulty leader could hide behind it. The pacer's deferrals have no such exemption.
+
 ## Not built
 
 | Option | Evidence |

@@ -25,7 +25,8 @@ func TestBurstOfFaultyAuthorsDefersNeitherAStepNorANewAuthor(t *testing.T) {
 	addEntries(busyAuthor, 7, 100)
 	addEntries(newAuthor, 1, 100)
 
-	for parentAgeMs, expected := range map[uint64]int{0: commonChunksPerSecond / 20, 250: commonChunksPerSecond / 4, 9000: commonChunksPerSecond / 2} {
+	// The other authors' 800 transactions take the space of 6 batches.
+	for parentAgeMs, expected := range map[uint64]int{0: commonChunksPerSecond / 20, 250: commonChunksPerSecond / 4, 9000: maxCatchUpChunks - 6} {
 		deferred, faultyCount := pacer.findDeferred(height, parentAgeMs, entries), 0
 		for _, e := range entries {
 			if author := e.certificate.Header.Author; author >= faultBound && deferred[e] {

@@ -41,6 +41,7 @@ var scenarios = map[string]func(n *network, period time.Duration){
 	"leader-outage": func(n *network, period time.Duration) { n.scheduleOutage(period, true) },
 	epochScenario:   (*network).scheduleEpochChange,
 	"region":        (*network).scheduleRegionOutage,
+	"stall":         (*network).scheduleConsensusPause,
 	"pauses":        func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
 }
 
@@ -75,6 +76,15 @@ func (n *network) pauseMachine(m *machine, duration time.Duration) {
 		paused.Pause()
 		n.world.After(duration, paused.Resume)
 	}
+}
+
+// scheduleConsensusPause pauses all consensus nodes for period, starting after half of it.
+func (n *network) scheduleConsensusPause(period time.Duration) {
+	n.world.After(period/2, func() {
+		for _, m := range n.machines[peer.Consensus] {
+			n.pauseMachine(m, period)
+		}
+	})
 }
 
 // takeFrozenVerifiers returns those whose machine has frozen since the last call, and so may have missed a heartbeat.

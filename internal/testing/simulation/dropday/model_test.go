@@ -34,8 +34,8 @@ func init() {
 	flag.Float64Var(&flagConfig.PacketLossRate, "loss", 0, "share of the packets that are lost")
 	flag.StringVar(
 		&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), slowdown (one tenth, once), "+
-			"outage (a quarter is silent and returns), leader-outage (with the leader), region (one site is cut off), pauses (one machine each second) "+
-			"or epoch (a change among the same members)",
+			"outage (a quarter is silent and returns), leader-outage (with the leader), region (one site is cut off), pauses (one machine each second), "+
+			"stall (all consensus nodes pause) or epoch (a change among the same members)",
 	)
 	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR[@DELAY]:COUNT,..., with DELAY counted from the step")
 	flag.BoolVar(&flagConfig.FaultsOnlyVerifiers, "only-verifiers", false, "limit the slow and outage scenarios to verifier machines")
