@@ -41,8 +41,17 @@ The network had 4 executors on one core each, `--work 5000`, round trips of 80 m
 | **Each slice yields first** | 1,517 | 0.10 | 2,070 |
 | Both, with 2 | 1,552 | 0.24 | 4,059 |
 
+Four further pairs alternated on a busier machine:
+
+| | Sealed a second | Variation | Admitted p99 (s) |
+|---|---|---|---|
+| Before | 1,590, 1,555, 1,644, 1,490 | 0.68, 0.27, 0.57, 0.58 | 12.0, 2.5, 9.4, 10.6 |
+| Each slice yields first | 1,376, 1,336, 1,488, 1,304 | 0.09, 0.14, 0.09, 0.13 | 2.4, 3.1, 3.8, 2.0 |
+
+**On one core, the steady rate is 9 to 14% lower.** Ordering no longer pauses, so there are 40% more blocks, and their pairings take over 7% of that core. The executors also used 0.90 of it instead of 0.93, and all of it with `GOMAXPROCS=2`.
+
 The [bug](bugs/saturated-executor-reads-no-messages.md) was in the order in which Go schedules goroutines. The yield was chosen because it holds for any `GOMAXPROCS`. Under a CPU quota, the runner would also occupy a spare thread.
-The last row's trace shows bursts from the gateways. On H, only a saturated worker fills all its threads, so the gain there should be in its relayed pushes (reasoned).
+The trace of the run with both shows bursts from the gateways. On H, only a saturated worker fills all its threads, so the gain there should be in its relayed pushes (reasoned).
 
 ## A lag that sustains itself (measured)
 
@@ -56,7 +65,8 @@ Each option alternated three times with the version before it. Other jobs distur
 | That window only while the executor is behind | 1,627, 1,173, 23 | 1,712, 222, 103 | It repeated 44 to 79 jobs a second, probably after false suspensions |
 | **Also a longer timeout then, and a returning worker keeps its jobs** | 1,365, 484, 539 | 62, 376, 35 | Chosen |
 
-The last pairs executed 11,000, 20,800 and 18,700 tx/s before, and 22,400, 18,500 and 22,900 after. With `--work 5000` and saturated workers, three pairs showed no difference beyond a noise of 30%.
+The last pairs executed 11,000, 20,800 and 18,700 tx/s before, and 22,400, 18,500 and 22,900 after. Three more at 25,000 tx/s executed 16,200, 15,400 and 18,500 before, and 16,300, 20,200 and 23,100 after. The contract's share of the executor fell from 14 to 18% to 7 or 8%.
+With `--work 5000` and saturated workers, three pairs showed no difference beyond a noise of 30%.
 
 ## The first block after a stall
 

@@ -10,3 +10,5 @@ of all connections waited. A worker has the same runner, and occupies all its th
 **Fix:** Each slice yields before it starts. [overload-loops](../overload-loops.md) has the figures.
 
 **Test:** `TestSlicesDoNotStarveOtherGoroutines`.
+
+**Cost:** An overloaded executor with one core seals 9 to 14% less on average, because it gets more blocks.
