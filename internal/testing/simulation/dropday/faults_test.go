@@ -17,11 +17,16 @@ import (
 func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 	// Each of the three periods slows 15 verifiers.
 	t.Run("slow", func(t *testing.T) {
-		_, demotedCounts := runFaultScenario(t, "slow", 6*time.Second, 800*time.Millisecond)
+		report, demotedCounts := runFaultScenario(t, "slow", 6*time.Second, 800*time.Millisecond)
 		for second, demotedCount := range demotedCounts {
 			require.LessOrEqual(t, demotedCount, 15*(second/2+1), "demotedCounts=%v", demotedCounts)
 		}
-		require.GreaterOrEqual(t, slices.Max(demotedCounts), 15)
+		// A slow verifier is demoted in a share of the blocks, so a single block need not show all of them.
+		for period := range 3 {
+			slowed, demoted := report.SlowedVerifiers[period], report.Seconds[2*period].DemotedInAnyBlock.Union(report.Seconds[2*period+1].DemotedInAnyBlock)
+			require.Equal(t, 15, slowed.Count())
+			require.Zero(t, slowed.Without(demoted).Count(), "slow verifiers that were never demoted in period=%d", period)
+		}
 	})
 	// The slowdown ends at second 2, and the ejections that it caused end before the run.
 	t.Run("slowdown", func(t *testing.T) {
