@@ -55,7 +55,7 @@ The trace of the run with both shows bursts from the gateways. On H, only a satu
 
 ## A lag that sustains itself (measured)
 
-On H, [lagging executors ran contracts while their workers idled](bugs/lagging-executor-runs-its-workers-jobs.md). To reproduce that, one executor counted 8 cores and was then confined to one. Its worker had 3, with `--work 700` and 22,000 or 23,000 tx/s.
+On H, lagging executors ran contracts while their workers idled. To reproduce that, one executor counted 8 cores and was then confined to one. Its worker had 3, with `--work 700` and 22,000 or 23,000 tx/s.
 Each option alternated three times with the version before it. Other jobs disturbed the machine, so only the pairs are comparable. Cells are the mean time from finalization to result, in ms.
 
 | Option | Before | After | Verdict |
@@ -63,7 +63,7 @@ Each option alternated three times with the version before it. Other jobs distur
 | No local speculation while blocks wait | 10, 159, 128 | 199, 82, 380 | No gain |
 | A window of 200 ms for every worker that was recently idle | 81, 336, 824 | 13, 15, 375 | A slow worker is idle at times too, and would take whole bursts |
 | That window only while the executor is behind | 1,627, 1,173, 23 | 1,712, 222, 103 | It repeated 44 to 79 jobs a second, probably after false suspensions |
-| **Also a longer timeout then, and a returning worker keeps its jobs** | 1,365, 484, 539 | 62, 376, 35 | Chosen |
+| **Also a longer timeout then, and a returning worker keeps its jobs** | 1,365, 484, 539 | 62, 376, 35 | The best, but not committed. Its timing makes `TestAdmittedWaitIsBoundedInOverload` show a late admission that other seeds have without it |
 
 The last pairs executed 11,000, 20,800 and 18,700 tx/s before, and 22,400, 18,500 and 22,900 after. Three more at 25,000 tx/s executed 16,200, 15,400 and 18,500 before, and 16,300, 20,200 and 23,100 after. The contract's share of the executor fell from 14 to 18% to 7 or 8%.
 With `--work 5000` and saturated workers, three pairs showed no difference beyond a noise of 30%.
