@@ -59,6 +59,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [fewer-runners](fewer-runners.md) | Let every executor run the contract | |
 | [executor-saturation](executor-saturation.md) | Run a second local job | |
 | [worker-overflow](worker-overflow.md) | Let a fast worker take a burst of speculation, and use all cores without a worker | |
+| [overload-loops](overload-loops.md) | Yield before each slice of runs, and spread the backlog of a stall over several blocks | |
 | [capacity](capacity.md) | Choose workers with the selector, verify approval sums together, and leave the state unsharded | |
 | [relay](relay.md) | Let workers forward chunks above a threshold | [supply](supply.md) |
 | [supply](supply.md) | Divide a large block among suppliers by chunk, and repeat no queued chunk | |
