@@ -75,7 +75,7 @@ So this network seals up to 14% less, probably because its shorter backlog makes
 A traced run with a p99 of 9.8 s showed a case that the test pipeline lacked, and that probably caused the 3.9 s too. The client stopped sending to a gateway that held 13 s of its work. The backlog then no longer grew,
 and was served. A lasting excess of 3 s is now an overload without growth.
 
-The final code, in single runs of 16 to 20 s:
+Commit 6f8bbaca, in single runs of 16 to 20 s:
 
 | Offered per second | Sealed per second | Seconds more than 20% from the mean | Admitted p99 (s) |
 |---|---|---|---|
@@ -91,11 +91,15 @@ With up to 8 copies of 1,200 tx/s within the capacity, the p99 was 437 ms, again
 | Case | Runs that miss: before | After |
 |---|---|---|
 | A stall of 2 s at 84% of the capacity: a refusal | 2 of 20 | 0 of 120 |
+| The same with a stall of 1 s | 0 of 20 | 1 of 120 |
 | Merged blocks at 1.8 times the capacity: p99 above 2 s | 60 of 60 | 0 of 60 |
-| Bursts at 1.23 times, without and with a gap of 1.3 s: p99 above 2.5 s | 61 and 75 of 100 | 10 and 18 of 100 |
-| Cold steps and outages within the capacity: a refusal | Not counted | 2 of 540, both at a latency of 1.25 s |
+| Bursts at 1.23 times, without and with a gap of 1.3 s: p99 above 2.5 s | 61 and 75 of 100 | 11 and 16 of 100 |
+| Cold steps and outages within the capacity: a refusal | Not counted | 5 of 540, four of them at a latency of 1.25 s |
 
-The small drop-day model now seals about 18,000 tx/s, so the 19,000 of `TestAdmittedWaitIsBoundedInOverload` are hardly an overload. With one of three seeds, an earlier version admitted the backlog of the onset there after 6.6 s.
+The small drop-day model now seals about 18,000 tx/s, so the 19,000 of `TestAdmittedWaitIsBoundedInOverload` are hardly an overload. With a small change of the executors' timing, 6f8bbaca
+admitted the backlog of the onset there after 3 to 7 s, in five of six seeds. One gateway saw spare capacity before the others, gained share, and served its backlog with what they refused.
+Now no gateway at risk sees spare capacity in a congestion, and a risk without a gap in the seals may become an overload at a lower excess. All six seeds then have a p99 below 1 s. That raised the refusals
+of cold steps and outages from 2 to 5 of 540, and has not run with real processes.
 
 ## Limits
 

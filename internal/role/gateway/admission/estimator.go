@@ -125,7 +125,8 @@ func (e *estimator) updateCongestion(gap, age time.Duration) {
 	default:
 		e.congestedTime = min(e.congestedTime+gap, 2*maxWait)
 	}
-	if age > e.latency+max(queueingTarget, e.latency/2)*4/5 {
+	// At risk, a gateway that alone saw spare capacity in a congestion would take the others' shares, and admit its backlog late.
+	if age > e.latency+max(queueingTarget, e.latency/2)*4/5 || e.isAtRisk && !e.isOverloaded && e.isCongested(e.totals.wait) {
 		e.filledAt = e.totals.activeTime
 	}
 }

@@ -12,7 +12,7 @@ const (
 	confirmationTime, floodExcess = 1500 * time.Millisecond, 3 * time.Second
 	// A risk that has lasted for persistenceTime is an overload if the backlog has grown by minGrowth in the last two
 	// thirds of that time.
-	persistenceTime, minGrowth = 3 * time.Second, 400 * time.Millisecond
+	persistenceTime, minGrowth = 3 * time.Second, 350 * time.Millisecond
 	// A seal rate that has grown by riseRatio in drainSpan may rise further.
 	riseRatio = 1.2
 	// The capacity may be any rate of the last peakSpan. For settlingTime after an interruption, it may be latencyGain
@@ -58,8 +58,10 @@ func (l *Limiter) updateOverload(now time.Time) {
 		e.safeAt = e.totals.activeTime
 	}
 	// Without congestion, the measured capacity is about to rise.
-	isFull := l.getAge(now) > e.latency+congestionTime || e.isCongested(e.totals.wait)
-	if excess > maxExcess && (isFull && l.exceedsPeakRate(now, capacity) || l.hasPersistentExcess(now, capacity)) {
+	isFull := l.getAge(now) > e.latency+congestionTime || e.isCongested(e.totals.wait) || e.congestedTime > 0
+	// The gateways that refuse first lower the excess of the others, which would then admit their backlogs late.
+	isSteadyRisk := e.isAtRisk && e.interruptedAt < e.safeAt
+	if excess > maxExcess && isFull && l.exceedsPeakRate(now, capacity) || (excess > maxExcess || isSteadyRisk) && l.hasPersistentExcess(now, capacity) {
 		l.recordOverload(now)
 	} else if !isWithin(l.overloadedAt, now, overloadTime) || l.isBelowCapacity(now) {
 		e.isOverloaded = false
