@@ -99,7 +99,7 @@ With up to 8 copies of 1,200 tx/s within the capacity, the p99 was 437 ms, again
 The small drop-day model now seals about 18,000 tx/s, so the 19,000 of `TestAdmittedWaitIsBoundedInOverload` are hardly an overload. With a small change of the executors' timing, 6f8bbaca
 admitted the backlog of the onset there after 3 to 7 s, in five of six seeds. One gateway saw spare capacity before the others, gained share, and served its backlog with what they refused.
 Now no gateway at risk sees spare capacity in a congestion, and a risk without a gap in the seals may become an overload at a lower excess. All six seeds then have a p99 below 1 s. That raised the refusals
-of cold steps and outages from 2 to 5 of 540, and has not run with real processes.
+of cold steps and outages from 2 to 5 of 540. One run with real processes at 4,000 tx/s sealed 1,113 a second at a p99 of 1.5 s.
 
 ## Limits
 
