@@ -59,3 +59,7 @@ which lost less time, and had no baseline beside it, so it only guided the work.
 | The consensus nodes are paused for 5 s | No refusal. The next seconds sealed 6,900, 28,600, 34,100, 60,300 and 106,500 | |
 | The same for 15 s | The next seconds sealed 3,900, 1,200, 0, 28,200 and 62,100 | A second leader was rejected as late, and the first blocks had up to 105 chunks, whose checks took a second |
 | f Byzantine nodes in each role, from the peak | p99 894 ms over 15 s, and no refusal | |
+
+## Third question
+
+With all changes, which of the targets does network H meet beside 832d8504, on the same machines? Are a healthy drop, bots' copies and the memory no worse?
