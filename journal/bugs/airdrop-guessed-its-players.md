@@ -17,6 +17,7 @@ is lower than the count, or over one in 50 of the counted ones. Without that, mo
 
 **Failed attempts.** The first fix looked only at the rows above, and took `# banned,66` for a player. A second model tester had eight files mint for wrong accounts, such as one with its total below the header.
 The second fix missed a count if any account was lower, looked only at the last row of a list, and took `#2027-01-05,66` for a rank. A third model tester showed those with five files.
+The third fix added a row that repeats a player, such as a maximum, to the sum that it expected below. A fourth model tester showed that. A summary may now omit all repeated rows, or those directly above it.
 
 **Why no structural rule exists.** A third attempt looked for a rule to replace these checks. Call a file *well-formed* if it is a list, or a header with rows, and each row has an account.
 

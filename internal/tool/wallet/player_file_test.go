@@ -107,6 +107,9 @@ func TestExactSummaryIsRefusedInListsAndAmongLowAccounts(t *testing.T) {
 		"12 " + players: 0, players + " 12": 12, players + " 12 60": 12, "60 12 " + players: 1, "1 2 5 3": 3,
 		"41 57 43 141 3": 3, "41 57 43 141 60": 3, "41 57 43 3 60": 3, "41 57 43 47": 3, "3 41 57 43": 0, "141 41 57 43": 0,
 		"3 41 57 43 141": 0, "3 41 57 43 3": 0,
+		// A summary that repeats a player, such as a maximum, is no part of the next one.
+		"41 57 3 57 101": 4, "41 57 3 3 101": 4, "57 41 57 9 107": 4, "107 57 41 57 9": 0, "41 57 43 57 41 47": 5,
+		"41 41 57 9 57 148": 5, "41 41 57 9 57 37": 5, "41 41 57 9 57 4": 5,
 	} {
 		_, err := parsePlayers(strings.NewReader(strings.ReplaceAll(values, " ", "\n")), "", 0)
 		require.ErrorContains(t, err, fmt.Sprintf("line %d looks like a total", index+1), values)

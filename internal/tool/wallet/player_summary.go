@@ -67,6 +67,11 @@ type rowStatistics struct {
 	accounts      map[uint64]bool
 	// lowAccountCount is the number of accounts below rowCount.
 	lowAccountCount uint64
+	// A row that repeats an account may itself be a summary, such as a maximum. So a later summary may omit all such rows,
+	// which gives distinctSum, or any number of those after the last new account. minRowCount is the rowCount at that account,
+	// and trailingSummaries holds each sum and average from there on.
+	distinctSum, minRowCount uint64
+	trailingSummaries        map[uint64]bool
 }
 
 func makeRowStatistics(values []uint64) rowStatistics {
@@ -81,19 +86,26 @@ func (s *rowStatistics) addRow(value uint64) {
 	if value < s.rowCount && !s.accounts[value] {
 		s.lowAccountCount++
 	}
+	if !s.accounts[value] {
+		s.distinctSum, s.minRowCount, s.trailingSummaries = s.distinctSum+value, s.rowCount+1, map[uint64]bool{}
+	}
 	s.accounts[value] = true
 	if s.accounts[s.rowCount] {
 		s.lowAccountCount++
 	}
 	s.rowCount, s.sum = s.rowCount+1, s.sum+value
+	if s.trailingSummaries[s.sum] = true; s.sum%s.rowCount == 0 {
+		s.trailingSummaries[s.sum/s.rowCount] = true
+	}
 }
 
 func (s *rowStatistics) isCount(value uint64) bool {
-	return value == s.rowCount || value == uint64(len(s.accounts))
+	return s.minRowCount <= value && value <= s.rowCount || value == uint64(len(s.accounts))
 }
 
 func (s *rowStatistics) isSumOrAverage(value uint64) bool {
-	return value == s.sum || s.sum%s.rowCount == 0 && value == s.sum/s.rowCount
+	accountCount := uint64(len(s.accounts))
+	return s.trailingSummaries[value] || value == s.distinctSum || s.distinctSum%accountCount == 0 && value == s.distinctSum/accountCount
 }
 
 // findSummary returns the index of the first of values that summarizes all earlier ones, or -1. However a table is grouped and
