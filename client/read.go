@@ -20,7 +20,7 @@ import (
 // A latest-height answer is no older than Config.MaxStaleness, and reflects every receipt and
 // answer that this Client returned before the call. Read retries a stale answer until ctx ends, and
 // its error then also matches ErrStale. If the gateways reject the query, for example because its height is not
-// sealed, the error is ErrNotFound. If they all forge their answers or lack the height, it is ErrUnavailable.
+// sealed, the error is ErrNotFound. If they all forge their answers, or all that are reachable lack the height, it is ErrUnavailable.
 func (c *Client) Read(ctx context.Context, query Query) (Answer, error) {
 	return await(func(callback func(Answer, error)) { c.ReadAsync(ctx, query, callback) })
 }
@@ -82,9 +82,9 @@ type read struct {
 	// rejected holds the gateways that rejected the query or forged an answer, stale those that lag, and unreachable those that
 	// gave no answer. batchRejected holds those that rejected a batch with the query, and so get it alone next, and cleared
 	// those that named other queries as the cause.
-	// They and finalRejection, the latest failure for which isFinalRejection holds, require mutex.
+	// They and rejection, the latest failure with isFinalRejection or else with isRejection, require mutex.
 	rejected, batchRejected, cleared, stale, unreachable gatewaySet
-	finalRejection                                       error
+	rejection                                            error
 	failureCount                                         atomic.Int32
 }
 
@@ -107,12 +107,14 @@ func (r *read) handleFailure(g *gateway, failure error) {
 		r.stale |= g.bit
 	case !errors.Is(failure, errBehind) && connect.CodeOf(failure) != connect.CodeResourceExhausted:
 		r.unreachable |= g.bit
+	default:
+		r.unreachable &^= g.bit
 	}
-	if isFinalRejection(failure) {
-		r.finalRejection = failure
+	if isFinalRejection(failure) || isRejection(failure) && !isFinalRejection(r.rejection) {
+		r.rejection = failure
 	}
-	finalRejection, minDelay := r.finalRejection, time.Duration(0)
-	if finalRejection != nil {
+	rejection, minDelay := r.rejection, time.Duration(0)
+	if rejection != nil {
 		// As in a failover, every gateway is asked, even an ejected one, and one without an answer does not hide the rejection.
 		isUnanimous = isUnanimous || isLastRound && (r.rejected|r.stale|r.unreachable).count() == len(r.client.gateways)
 		if (r.rejected | r.stale | r.unreachable).count() < len(r.client.gateways) {
@@ -120,10 +122,10 @@ func (r *read) handleFailure(g *gateway, failure error) {
 		}
 	}
 	r.mutex.Unlock()
-	if isUnanimous && finalRejection != nil {
-		r.fail(fmt.Errorf("%w: %w", ErrNotFound, finalRejection))
+	if isUnanimous && isFinalRejection(rejection) {
+		r.fail(fmt.Errorf("%w: %w", ErrNotFound, rejection))
 	} else if isUnanimous {
-		r.fail(fmt.Errorf("%w: %w", ErrUnavailable, failure))
+		r.fail(fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(rejection, failure)))
 	}
 	r.retry(g, failure, minDelay)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"google.golang.org/protobuf/proto"
 
@@ -141,5 +142,21 @@ func TestGatewayThatNamesAbsentQueriesHoldsNoRead(t *testing.T) {
 	gateway := startNamingGateway(t, ledger, func(queries []*remintv1.Query) []int { return []int{len(queries)} })
 	for _, err := range readPastAccounts(t, ledger, 64, gateway) {
 		assert.ErrorIs(t, err, client.ErrUnavailable)
+	}
+}
+
+func TestUnreachableGatewayDoesNotHideAMissingHeight(t *testing.T) {
+	t.Parallel()
+	ledger := ledgertest.New()
+	rejecting := startRejectingGateway(t, ledger, func([]*remintv1.Query) bool { return true })
+	stopped := ledger.StartGateway(ledgertest.Faults{})
+	stopped.Close()
+	for _, gateways := range [][]string{{rejecting, stopped.URL}, {stopped.URL, rejecting}} {
+		for _, readCount := range []int{1, 8} {
+			for _, err := range readPastAccounts(t, ledger, readCount, gateways...) {
+				assert.ErrorIs(t, err, client.ErrUnavailable)
+				assert.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+			}
+		}
 	}
 }
