@@ -46,7 +46,11 @@ func ReadDraftFile(ledger *client.Client, path string) (*Draft, error) {
 
 // lockDraftFile waits until no other command changes the draft at path. The caller reads it afterwards, and calls releaseLock.
 func lockDraftFile(ctx context.Context, path string) (*os.File, error) {
-	lock, err := acquireLock(ctx, path+".lock", false)
+	target, err := resolveTarget(path)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := acquireLock(ctx, target+".lock", false)
 	if errors.Is(err, errLocked) {
 		return nil, fmt.Errorf("another command is changing draft %s, so this one changed nothing: %w", path, ctx.Err())
 	}
@@ -54,7 +58,7 @@ func lockDraftFile(ctx context.Context, path string) (*os.File, error) {
 }
 
 func (d *Draft) writeFile() error {
-	return fileio.WriteJSON(d.path, draftFile{draftFileVersion, d.Bytes()}, 0o644)
+	return replaceJSON(d.path, draftFile{draftFileVersion, d.Bytes()}, 0o644)
 }
 
 func (d *Draft) decodeEnvelope() *protocol.Transaction {

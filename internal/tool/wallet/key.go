@@ -51,7 +51,7 @@ func CreateKeyFile(path string) (*KeyFile, error) {
 	return key, errors.Join(placeholder.Close(), key.writeFile(path))
 }
 
-func (k *KeyFile) writeFile(path string) error { return fileio.WriteJSON(path, k, privateFileMode) }
+func (k *KeyFile) writeFile(path string) error { return replaceJSON(path, k, privateFileMode) }
 
 // ReadKeyFile returns the key at path, which only its owner may access.
 func ReadKeyFile(path string) (*KeyFile, error) {

@@ -84,7 +84,7 @@ func writeReceiptFile(path string, event client.Event) error {
 		err = nil
 	}
 	if err == nil && path != "" {
-		err = fileio.WriteJSON(path, makeReceiptFile(event), 0o644)
+		err = replaceJSON(path, makeReceiptFile(event), 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("save the receipt: %w; fetch it again with `remint wallet lookup %s --receipt FILE`", err, event.Transaction.ID())

@@ -1,0 +1,13 @@
+# The wallet replaced a symbolic link by a copy
+
+**Found by** a model tester, as a lead.
+
+**Symptom.** Appending to a draft, or signing it, through a symbolic link replaced the link. The target lacked the change. A linked key file got a second copy of its secret when the wallet recorded its account.
+
+**Cause.** The atomic write renames a new file to the given path. A draft's lock had that path too, so the link and its target had different locks.
+
+**Fix.** Drafts, their locks, key files and receipts use the target of the link. A link without a target is an error.
+
+**Test.** `TestWalletWritesThroughSymbolicLinks`.
+
+**Cost.** The directory of the target must be writable.
