@@ -110,18 +110,23 @@ func (c *Client) findOrOpenAccount(ctx context.Context, payer uint64, payerKey S
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
 	}
-	if account, err := c.findKeyLink(ctx, newKey, search); err != nil {
-		return 0, err
-	} else if account != nil {
-		return c.confirmLink(ctx, *account, newKey)
+	// The first search may be stale, so the ledger checks that newKey has no holder. If it has one, the receipt makes the second
+	// search reflect every operation that was sealed before this call.
+	for options := (SignOptions{isConditional: search == searchAllHolders}); ; options.isConditional = false {
+		if account, err := c.findKeyLink(ctx, newKey, search); err != nil {
+			return 0, err
+		} else if account != nil {
+			return c.confirmLink(ctx, *account, newKey)
+		}
+		switch _, receipt, err := c.SubmitWithOptions(ctx, payer, payerKey, OpenAccount(newKey), options); {
+		case err != nil:
+			return 0, err
+		case receipt.Status == StatusOK:
+			return receipt.Allocated, nil
+		case receipt.reason == market.CodeAccountExists:
+			return c.FindAccount(ctx, newKey)
+		case receipt.reason != market.CodeKeyExists || !options.isConditional:
+			return 0, fmt.Errorf("open_account of payer=%d %s with %s", payer, receipt.Status, receipt.Code)
+		}
 	}
-	switch _, receipt, err := c.SubmitOperation(ctx, payer, payerKey, OpenAccount(newKey)); {
-	case err != nil:
-		return 0, err
-	case receipt.Status == StatusOK:
-		return receipt.Allocated, nil
-	case receipt.reason != market.CodeAccountExists:
-		return 0, fmt.Errorf("open_account of payer=%d %s with %s", payer, receipt.Status, receipt.Code)
-	}
-	return c.FindAccount(ctx, newKey)
 }

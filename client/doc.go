@@ -46,9 +46,11 @@
 //   - The linked account has removed the key. The error is [ErrNoAccount], or the SDK's KeyRemovedError. FindAccount returns
 //     no account, whereas `remint get key` prints the link.
 //   - The key has no link, and can sign for an account that got it by add_key, rotate_key or finish_recovery. The error is
-//     an [UnlinkedKeyError]. The state proves the first 64 accounts that got the key under rules version 5 or from version 7 on.
-//     For the others the client asks one gateway, which can hide them. A stranger's open_account hides any. The key's link_key
-//     rules out both.
+//     an [UnlinkedKeyError]. The state proves the accounts that got the key under rules version 5 or from version 7 on, and the
+//     ledger checks that list when it opens the account, so a lagging gateway hides none. A key with only former holders
+//     thus costs two fees. One that was added over 256 times always gets the error, which may then name a former holder.
+//     For rules version 6 the client asks one gateway, which can hide an account. A stranger's open_account hides any. The
+//     key's link_key rules out both.
 //     [Client.SignUpNewKey] and the SDK's isNewKey ignore such accounts, so no stranger affects them.
 //   - The key can still sign for its account of a development genesis. The error is an UnlinkedKeyError.
 //   - The key had no link at the activation of rules version 6, and an account held it. The migration links it to the first

@@ -16,8 +16,8 @@ import (
 // migrationPollInterval separates the reads of a call that waits for the migration of keys.
 const migrationPollInterval = 500 * time.Millisecond
 
-// maxListedAccounts bounds the proofs for one list of a sign-up, so that neither a gateway nor former holders of the key can prevent it.
-const maxListedAccounts = 64
+// maxListedAccounts bounds the proofs of a sign-up for a gateway's list of accounts, and maxExaminedHolders those for the state's.
+const maxListedAccounts, maxExaminedHolders = 64, 256
 
 // ErrKeysNotMigrated reports that the state cannot yet prove that a key has no account. That needs rules version 6 and the
 // end of its migration. A key that has just been generated has none, so OpenAccount is safe for it.
@@ -48,7 +48,8 @@ const (
 	searchAllHolders
 )
 
-// CheckKeyIsUnused returns the UnlinkedKeyError or ErrKeysNotMigrated that FindOrOpenAccount would return for key.
+// CheckKeyIsUnused returns the UnlinkedKeyError or ErrKeysNotMigrated that FindOrOpenAccount would return for key. It only
+// reads, so its result can be as old as that of Read.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 	_, err := c.findKeyLink(ctx, key, searchAllHolders)
 	return err
@@ -77,7 +78,7 @@ func (c *Client) findKeyLink(ctx context.Context, key AccountKey, search keySear
 // checkLaterHolders is checkHolders for the accounts that got key without its signature. The state lists them from rules
 // version 7 on. Only a gateway's index has those of version 6, and can pass over many former holders.
 func (c *Client) checkLaterHolders(ctx context.Context, key AccountKey) error {
-	holders, err := c.readKeyHolders(ctx, key)
+	head, holders, err := c.readKeyHolders(ctx, key)
 	if err != nil {
 		return fmt.Errorf("read the holders of key %s: %w", key, err)
 	}
@@ -94,25 +95,27 @@ func (c *Client) checkLaterHolders(ctx context.Context, key AccountKey) error {
 	if err != nil {
 		return fmt.Errorf("list the accounts of key %s: %w", key, err)
 	}
-	return c.checkHolders(ctx, key, listed.Rows)
+	if err := c.checkHolders(ctx, key, listed.Rows); err != nil || head.keyHolderCount <= maxExaminedHolders {
+		return err
+	}
+	// Any of the unexamined holders may still have key.
+	return &UnlinkedKeyError{Key: key, Account: head.keyHolder}
 }
 
-// readKeyHolders returns the first maxListedAccounts of the state's list of the holders of key.
-func (c *Client) readKeyHolders(ctx context.Context, key AccountKey) ([]uint64, error) {
-	head, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key})
-	if err != nil || head.keyHolderCount == 0 {
-		return nil, err
+// readKeyHolders returns the first element of the state's list of the holders of key, and its last maxExaminedHolders accounts.
+func (c *Client) readKeyHolders(ctx context.Context, key AccountKey) (head Answer, holders []uint64, err error) {
+	if head, err = c.Read(ctx, Query{kind: queryKeyHolder, key: key}); err != nil {
+		return head, nil, err
 	}
 	var queries []Query
-	for index := uint64(1); index < min(head.keyHolderCount, maxListedAccounts); index++ {
+	for index := head.keyHolderCount - min(head.keyHolderCount, maxExaminedHolders); index < head.keyHolderCount; index++ {
 		queries = append(queries, Query{kind: queryKeyHolder, key: key, id: index})
 	}
 	answers, errs := c.readEach(ctx, queries)
-	holders := []uint64{head.keyHolder}
 	for _, answer := range answers {
 		holders = append(holders, answer.keyHolder)
 	}
-	return holders, cmp.Or(errs...)
+	return head, holders, cmp.Or(errs...)
 }
 
 // checkHolders returns an UnlinkedKeyError for the first of accounts for which key provably can sign.

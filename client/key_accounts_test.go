@@ -41,9 +41,14 @@ func newSignUpFixture(t *testing.T, rules protocol.RulesVersion, isDevelopment b
 
 // startListingGateway returns a gateway that lists accounts for every key, and claims that more follow.
 func (f *signUpFixture) startListingGateway(accounts ...uint64) string {
+	return f.serveListing(f.ledger.NewHandler(ledgertest.Faults{}), accounts...)
+}
+
+// serveListing is startListingGateway with handler for the other procedures.
+func (f *signUpFixture) serveListing(handler http.Handler, accounts ...uint64) string {
 	const procedure = remintv1connect.StorefrontServiceListKeyAccountsProcedure
 	mux := http.NewServeMux()
-	mux.Handle("/", f.ledger.NewHandler(ledgertest.Faults{}))
+	mux.Handle("/", handler)
 	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure,
 		func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
 			return &remintv1.ListKeyAccountsResponse{Accounts: accounts, NextCursor: "1", IndexedHeight: 1 << 32}, nil
@@ -360,15 +365,68 @@ func TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey(t *testing.T) {
 	}
 }
 
-func TestIndexFindsAnAccountBehindManyFormerHolders(t *testing.T) {
-	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
-	for account := range uint64(64) {
-		f.submitOperation(account, client.AddKey(key))
-		f.submitOperation(account, client.RemoveKey(key))
+// addFormerHolders lets account add and remove key count times.
+func (f *signUpFixture) addFormerHolders(key client.AccountKey, account uint64, count int) {
+	var transactions []protocol.RawTransaction
+	for range count {
+		for _, operation := range []client.Operation{client.AddKey(key), client.RemoveKey(key)} {
+			transactions = append(transactions, signOperation(f, f.client, account, operation).Bytes())
+		}
 	}
-	f.submitOperation(100, client.AddKey(key))
-	f.client = openClient(t, f.ledger, f.startListingGateway(100))
-	f.requireUnlinked(key, 100)
+	for _, transaction := range transactions {
+		f.ledger.Seal(transaction)
+	}
+}
+
+func TestFormerHoldersAndAnOmittingGatewayHideNoAccount(t *testing.T) {
+	const holder, stranger = 5, 66
+	for _, c := range []struct {
+		countBefore, countAfter int
+		expected                uint64
+	}{{64, 0, holder}, {256, 0, holder}, {0, 256, holder}, {1, 255, holder}, {1, 256, stranger}} {
+		f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
+		f.addFormerHolders(key, stranger, c.countBefore)
+		f.submitOperation(holder, client.AddKey(key))
+		f.addFormerHolders(key, stranger, c.countAfter)
+		f.client = openClient(t, f.ledger, f.startListingGateway())
+		f.requireUnlinked(key, c.expected)
+		f.client = openClient(t, f.ledger, f.startListingGateway(holder))
+		f.requireUnlinked(key, holder)
+		account, err := f.client.SignUpNewKey(makeContext(t), 1, f.deriveKey(1), key)
+		require.NoError(t, err)
+		require.EqualValues(t, ledgertest.AccountCount, account)
+	}
+}
+
+func TestLaggingGatewayOpensNoSecondAccount(t *testing.T) {
+	f, removed := newSignUpFixture(t, protocol.Rules6, true), generateAccountKey()
+	f.ledger.Seal()
+	f.ledger.ActivateRules(protocol.LatestRules)
+	keys := f.giveKeys(5)
+	f.addFormerHolders(removed, 9, 1)
+	for index, key := range keys {
+		f.client = openClient(t, f.ledger, f.serveListing(f.ledger.NewLaggingHandler()))
+		f.requireUnlinked(client.MakeAccountKey(key.Public()), 5+uint64(index))
+	}
+	f.client = openClient(t, f.ledger, f.serveListing(f.ledger.NewLaggingHandler()))
+	f.requireAccount(removed, ledgertest.AccountCount)
+}
+
+func TestOnlyAConditionalOpeningOfRules7FailsForAHolder(t *testing.T) {
+	for rules, expectedCount := range map[protocol.RulesVersion]int{protocol.Rules6: 1, protocol.Rules7: 2} {
+		f, key := newSignUpFixture(t, protocol.Rules5, true), generateAccountKey()
+		f.addFormerHolders(key, 9, 1)
+		f.ledger.ActivateRules(rules)
+		f.finishMigration()
+		countSignUpTransactions := func(key client.AccountKey) int {
+			previousCount := len(f.ledger.CountCopies())
+			_, err := f.signUp(key)
+			require.NoError(t, err)
+			return len(f.ledger.CountCopies()) - previousCount
+		}
+		require.Equal(t, expectedCount, countSignUpTransactions(key))
+		require.Equal(t, 1, countSignUpTransactions(generateAccountKey()))
+	}
 }
 
 // checkNoSecondAccount returns an error if the sign-up of key returns another account than holder.

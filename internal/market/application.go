@@ -27,6 +27,9 @@ func (Application) DeclareOperation(transaction *protocol.Transaction, declarati
 	if definition.declare != nil {
 		definition.declare(declaration, transaction.Account, operation)
 	}
+	if definition.declareConditional != nil && contract.IsConditional(transaction) {
+		definition.declareConditional(declaration, operation)
+	}
 	return true
 }
 

@@ -34,6 +34,8 @@ type Definition struct {
 	authority contract.Authority
 	// declare, if not nil, adds the inputs other than the sender's account, and sets MaxPayment.
 	declare func(d *contract.Declaration, sender uint64, o Operation)
+	// declareConditional, if not nil, follows declare in a transaction with contract.IsConditional.
+	declareConditional func(d *contract.Declaration, o Operation)
 	// run returns the first failure code, or protocol.CodeNone. Its host calls and their order are
 	// part of the rules, because they decide the work digest and the chunk's proof.
 	run func(c runContext, o Operation) protocol.Code

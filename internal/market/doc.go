@@ -35,6 +35,9 @@
 // close_raffle, draw_raffle, end_drop, award_entry, refund_entry or deliver_pack, it is skipped as already_done and pays no
 // fee. The clients use such a nonce to settle raffles and open packs, and the SDK has the option isConditional.
 //
+// From protocol.Rules7 on, a conditional open_account fails with key_exists if the state lists a holder of its key, even a former one.
+// A sign-up sends it first, because its own read of that list may be stale.
+//
 // # Revocation
 //
 // A party sends revoke alone, with its nonce of the draft as a permanent nonce. Success proves that the draft never

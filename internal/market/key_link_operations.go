@@ -30,6 +30,9 @@ var openAccountDefinition = Definition{
 		d.AddInput(MakeKeyLinkKey(o.Key), contract.AccessWrite)
 		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
 	},
+	declareConditional: func(d *contract.Declaration, o Operation) {
+		d.AddRules7Input(MakeKeyHolderKey(o.Key, 0), contract.AccessRead)
+	},
 	run: func(c runContext, o Operation) protocol.Code {
 		linkKey := MakeKeyLinkKey(o.Key)
 		switch {
@@ -37,6 +40,8 @@ var openAccountDefinition = Definition{
 			return CodeInvalidArgument
 		case c.Exists(linkKey):
 			return CodeAccountExists
+		case c.Rules >= protocol.Rules7 && contract.IsConditional(c.transaction) && c.Exists(MakeKeyHolderKey(o.Key, 0)):
+			return CodeKeyExists
 		case o.Key.IsPasskey():
 			c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: contract.NoPrimaryKey}.Encode())
 			c.AttachRecord(MakeAccountCountKey(), contract.FieldKeyring, contract.Keyring{Keys: []protocol.AccountKey{o.Key}}.Encode())

@@ -16,14 +16,24 @@ player's key send the same transaction, so no call that has only the key can ans
 the SDK's `isNewKey` state the former, and read only the state, which no stranger's `add_key` reaches. The guide registers that way. The default stays the error, because a second account can receive a payment, and an error loses nothing.
 
 **A proof under rules version 7.** The gateway's list could omit the account. Rules version 7 therefore appends to the state's list of holders again, as version 5 did. The three operations
-still declare that key, so no earlier outcome changes, and gateways already answer its query. A sign-up proves the first 64 elements. It then asks the index as before, for the keys of version 6
-and for longer lists. Reading a longer list whole would let former holders [block a sign-up](long-holder-list-times-out.md). An earlier attempt had rejected this option, because it expected a new input.
+still declare that key, so no earlier outcome changes, and gateways already answer its query. A sign-up proves the last 256 elements. It then asks the index as before, for the keys of version 6
+and for longer lists. Reading a longer list whole would let former holders [stall a sign-up](long-holder-list-times-out.md). An earlier attempt had rejected this option, because it expected a new input.
+
+**An unexamined holder.** A third model tester showed that one stranger could fill the 64 elements that a sign-up proved at first, after which an omitting gateway gave a second account.
+A list with unexamined elements now gives `UnlinkedKeyError` for its first account, unless the last elements or the index show a present holder. That is the owner's account, unless strangers
+added the key both before it and 256 times after it, and the gateway omits it. A stranger gains nothing, because keeping the key causes the same error for one fee.
+
+**A stale list.** The same tester cut an honest gateway off for 3 s. The sign-in read the list from it, sent `open_account` through another, and got a second account in 6 of 6 runs.
+Under rules version 7, an `open_account` with a conditional nonce fails with `key_exists` if the list has any element. A default sign-up sends that. After such a failure its reads are no older
+than the receipt, so they show every holder from before the call. If all are former ones, it sends a plain `open_account`. The tester's script then named the account in 4 of 4 runs.
 
 These options were only reasoned about:
 
 | Option | Why not |
 |---|---|
 | Ask every gateway, and follow each list to its end | One gateway could [fail sign-ups](one-gateway-failed-sign-ups.md), and former holders could [block one](long-holder-list-times-out.md). One page of 64 bounds both. |
+| An `open_account` with the examined length of the list | Earlier rules call a new layout malformed, and the SDK cannot prove the active version. They ignore a conditional nonce, and older clients decode the row. |
+| Read the list again after the account is open | Only that call would fail. Every later one would find the new link. |
 | Treat a key that this process has generated as new | A new phone generates its key, the old device adds it, and the phone signs in. |
 | Let `add_key` succeed but stay pending until the key signs | The sign-up still sees one pending holder in both cases. |
 | Require the added key's signature under new rules | It would remove the ambiguity for later keys, but breaks every program that adds a key by its public key, and leaves those of rules version 6. |
@@ -36,11 +46,12 @@ without K's signature succeeds. The error is the safer result: it names the acco
 If somebody then sends `open_account` for K, the cases are again equal. In A it is a stranger's, and the sign-in should fail. In B it is the player's registration with `isNewKey`, and the sign-in must succeed.
 The clients return the new account, because otherwise one `add_key` would fail every later sign-in of that player. `TestStrangerOpensNoSecondAccountForAnUnlinkedKey` is expected to fail.
 
-**What else stays.** A gateway can still omit an account that got the key under rules version 6, or after 64 other holders. `TestOmittingGatewayOpensNoSecondAccountForAKeyOfRules6` is expected to fail.
+**What else stays.** A gateway can still omit an account that got the key under rules version 6. `TestOmittingGatewayOpensNoSecondAccountForAKeyOfRules6` is expected to fail.
+The wallet's `create-account` checks an existing key file only by reads, and `create_account` has no condition. `TestLaggingGatewayCreatesNoSecondAccountForAKeyFile` is expected to fail.
 In every case the key finds an empty account that only it controls, and `link_key` still moves it.
 
 **Tests.** `TestUnlinkedKeyOpensNoSecondAccount`, `TestKeyFromAnAtomicTransactionOpensNoSecondAccount`, `TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount` and their twin in
-`network.test.ts` are restored. `TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey`, `TestIndexFindsAnAccountBehindManyFormerHolders`, `TestNewKeySignsInToItsAccount`, `TestNewKeyGetsNoSecondAccount` and `TestNeitherFalseListsNorFormerHoldersPreventASignUp` cover the rest.
+`network.test.ts` are restored. `TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey`, `TestFormerHoldersAndAnOmittingGatewayHideNoAccount`, `TestLaggingGatewayOpensNoSecondAccount`, `TestNewKeySignsInToItsAccount`, `TestNewKeyGetsNoSecondAccount` and `TestNeitherFalseListsNorFormerHoldersPreventASignUp` cover the rest.
 `TestKeyThatAnAccountGetsAfterTheActivationAffectsNoSignUp` asserts its earlier accounts for `SignUpNewKey`.
 
-**Cost.** The first sign-up of a key takes two more requests, and needs a gateway whose index is current. Each added key takes an entry of the state for good. The wallet's three commands take one more transaction and fee.
+**Cost.** The first sign-up of a key takes two more requests, and needs a gateway whose index is current. A key with only former holders takes a second fee. Each added key takes an entry of the state for good. The wallet's three commands take one more transaction and fee.

@@ -8,8 +8,10 @@ import { queryKeyHolder, queryKeyLink, queryKeys, queryKeyStatus, type KeyStatus
 
 /** Separates the reads of a call that waits for the migration of keys. */
 const MIGRATION_POLL_INTERVAL_MS = 500;
-/** Bounds the proofs for one list of a sign-up, so that neither a gateway nor former holders of the key can prevent it. */
+/** Bounds the proofs of a sign-up for a gateway's list of accounts. */
 const MAX_LISTED_ACCOUNTS = 64;
+/** Bounds those for the state's list of holders, of which a sign-up reads the last. */
+const MAX_EXAMINED_HOLDERS = 256;
 
 /** Reports, with a proof, whether publicKey can sign for account. */
 export async function checkAccountKey(
@@ -71,11 +73,14 @@ async function checkLaterHolders(session: Session, deadline: Deadline, publicKey
   const readHolder = async (index: number) =>
     (await session.readValue(deadline, queryKeyHolder(publicKey, BigInt(index)))).value;
   const head = await readHolder(0);
-  const length = Math.min(Number(head?.holderCount ?? 0), MAX_LISTED_ACCOUNTS);
-  const holders = await Promise.all(Array.from({ length }, async (_, index) => (index > 0 ? readHolder(index) : head)));
+  const holderCount = Number(head?.holderCount ?? 0);
+  const length = Math.min(holderCount, MAX_EXAMINED_HOLDERS);
+  const holders = await Promise.all(Array.from({ length }, (_, offset) => readHolder(holderCount - length + offset)));
   const accounts = holders.flatMap((holder) => (holder ? [holder.account] : []));
   await checkHolders(session, deadline, publicKey, accounts);
   await checkHolders(session, deadline, publicKey, await listKeyAccounts(session, deadline, publicKey));
+  // Any of the unexamined holders may still have publicKey.
+  if (head && accounts.length < holderCount) throw new UnlinkedKeyError(publicKey, head.account);
 }
 
 /** Throws UnlinkedKeyError for the first of accounts for which publicKey provably can sign. */

@@ -464,14 +464,17 @@ export class Client {
     return session.runCall(options, async (deadline) => {
       const findLink = () => findKeyLink(session, deadline, this.genesis, publicKey, search);
       let account = await findLink();
-      if (account === null) {
+      // That search may be stale, so the ledger checks that publicKey has no holder. If it has one, the receipt makes the
+      // second search reflect every operation that was sealed before this call.
+      for (let isConditional = search === "allHolders"; account === null; isConditional = false) {
         await yieldIfBusy();
         const operation = { op: "open_account", key: publicKey } as const;
-        const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);
+        const receipt = await this.signAndSubmit(deadline, payer, signer, operation, { ...options, isConditional });
         if (receipt.status === "ok") return receipt.allocated;
-        if (receipt.code !== "account_exists")
+        if (receipt.code !== "account_exists" && !(isConditional && receipt.code === "key_exists"))
           throw new RangeError(`open_account failed with ${receipt.code} for publicKey=${publicKey}`);
         account = await findLink();
+        if (receipt.code === "account_exists") break;
       }
       if (account === null || !(await checkAccountKey(session, deadline, account, publicKey)))
         throw new KeyRemovedError(`key ${publicKey} was removed from its account`);

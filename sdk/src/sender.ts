@@ -31,7 +31,8 @@ export interface SubmitOptions extends CallOptions, SponsorOptions {
 export interface OperationOptions extends SubmitOptions, SignOptions {
   /**
    * Makes a step of a raffle or a delivery cost no fee if another transaction has done it. The call then throws a
-   * RefusalError with the code already_done. It excludes nonce and idempotencyKey.
+   * RefusalError with the code already_done. From rules version 7 on, it also makes open_account fail with key_exists
+   * if an account has ever added the key. It excludes nonce and idempotencyKey.
    */
   isConditional?: boolean;
 }

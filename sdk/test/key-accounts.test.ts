@@ -10,7 +10,21 @@ import type { Deadline } from "../src/network/timing.js";
 import type { Query } from "../src/protocol/query.js";
 import { genesis } from "./vectors.js";
 
-const MAX_LISTED_ACCOUNTS = 64;
+/**
+ * The reads of holders for each sign-up of a vector. A key without a link takes one for the length of its list, and two
+ * for each examined holder. An unmigrated genesis of rules version 5 takes one more.
+ */
+const EXPECTED_LIST_READ_COUNTS: Record<string, number[]> = {
+  "before the activation": [0, 0],
+  migrating: [0, 0, 0, 0],
+  migrated: [0, 0, 1, 1 + 2 * 100, 0, 0, 0, 0],
+  "removed after the migration": [0, 1 + 2],
+  "listed holders": [1, 2],
+  genesis: [0, 1],
+  "development genesis": [0, 0, 1],
+  "unexamined holder": [1 + 2 * 256],
+  "last of many holders": [1 + 2 * 256],
+};
 
 /** A state that the Go implementation has built, with the expected answer for each of its keys. */
 interface StateVector {
@@ -62,7 +76,7 @@ function createLookup(...states: [StateVector, ...StateVector[]]) {
 
 for (const vector of vectors)
   test(`a sign-up gives the answers of the Go implementation: ${vector.name}`, async () => {
-    for (const { key, answer, account } of vector.signUps) {
+    for (const [index, { key, answer, account }] of vector.signUps.entries()) {
       const { findLink, counts } = createLookup(vector);
       if (answer === "unmigrated") await assert.rejects(findLink(key), KeysNotMigratedError);
       else if (answer === "waiting")
@@ -74,7 +88,7 @@ for (const vector of vectors)
         await assert.rejects(findLink(key), { name: "UnlinkedKeyError", account: BigInt(account) });
       else assert.equal(await findLink(key), answer === "open" ? null : BigInt(account));
       assert.ok(counts.readCount <= 2, `${counts.readCount} reads`);
-      assert.ok(counts.listReadCount <= 2 * MAX_LISTED_ACCOUNTS, `${counts.listReadCount} reads of holders`);
+      assert.equal(counts.listReadCount, EXPECTED_LIST_READ_COUNTS[vector.name]?.[index], `sign-up ${index}`);
     }
   });
 

@@ -154,6 +154,16 @@ test("a gateway that lists no account of a key opens no second one", async (cont
   await assert.rejects(signIn, { name: "UnlinkedKeyError", account: 87n });
 });
 
+test("an account that a sign-up's reads have missed prevents a second one", async () => {
+  const { publicKey } = new sdk.PrivateKey();
+  // The key is added after the reads, as if a lagging gateway had answered them.
+  const onSigned = () => submitOperation(client, 86, { op: "add_key", key: publicKey });
+  const signIn = client.findOrOpenAccount(83, deriveKey(83), publicKey, { onSigned });
+  await assert.rejects(signIn, { name: "UnlinkedKeyError", account: 86n });
+  await submitOperation(client, 86, { op: "remove_key", key: publicKey });
+  assert.equal(await client.findOrOpenAccount(83, deriveKey(83), publicKey), await client.findAccount(publicKey));
+});
+
 test("a stranger who adds a key neither captures nor blocks its sign-up", async () => {
   const { publicKey } = new sdk.PrivateKey();
   const signIn = () => client.findOrOpenAccount(83, deriveKey(83), publicKey);

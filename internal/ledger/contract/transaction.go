@@ -13,6 +13,11 @@ const CostlySlots = 4
 // are below it. The nonce carries that choice because clients of earlier rules must decode the transaction.
 const MinConditionalNonce = 1 << 52
 
+// IsConditional reports whether transaction has one of the nonces that begin at MinConditionalNonce.
+func IsConditional(transaction *protocol.Transaction) bool {
+	return transaction.Nonce/MinConditionalNonce == 1 && transaction.HasExpiringNonce
+}
+
 // DeclaredTransaction is a checked transaction whose Code also covers the payload.
 type DeclaredTransaction struct {
 	protocol.CheckedTransaction
@@ -43,7 +48,7 @@ func (t *DeclaredTransaction) IsAlreadyDone(get func(state.Key) []byte, rules pr
 
 // MayBeAlreadyDone reports whether IsAlreadyDone can hold for t, so that the transaction of any account can invalidate it.
 func (t *DeclaredTransaction) MayBeAlreadyDone() bool {
-	return t.Nonce/MinConditionalNonce == 1 && t.HasExpiringNonce && t.conditionCode == protocol.CodeAlreadyDone
+	return IsConditional(&t.Transaction) && t.conditionCode == protocol.CodeAlreadyDone
 }
 
 // IsRevocation reports whether t is admitted although its nonce is in a bucket. It then makes that nonce permanent,

@@ -18,14 +18,16 @@ const speculationTime = time.Second
 
 func TestKeyTrafficEqualsSequentialExecutionAndVerifies(t *testing.T) {
 	seenCodes := map[p.Code]bool{}
-	for seed := range uint64(20) {
+	for seed := range uint64(28) {
 		s := &scenario{accountCount: 2, balance: 20 << (seed % 6), committee: newCommittee(p.Parameters{
 			RulesVersion: p.Rules3, Work: 2, Fee: 1, ChunkTransactions: 16, CongestionLimit: 1 + int(seed%4),
 		})}
 		if seed >= 12 {
 			s.committee.Parameters.RulesVersion = p.Rules6
 		}
-		if seed >= 16 {
+		if seed >= 20 {
+			s.committee.Parameters.RulesVersion = p.Rules7
+		} else if seed >= 16 {
 			s.committee = makeUpgradedCommittee(s.committee)
 		}
 		generator := keytraffic.NewGenerator(seed, s.committee.ChainID, s.newReference(t).ledger, keys[0])

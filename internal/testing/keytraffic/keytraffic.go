@@ -100,6 +100,9 @@ func (g *Generator) generateTransaction() protocol.RawTransaction {
 	if operation.Kind == market.FinishRecovery && g.ledger.Parameters.RulesVersion >= protocol.Rules6 && g.nonce%3 > 0 {
 		operation.HasLostKey, operation.LostKey = true, g.drawSigner(transaction.Account, false)
 	}
+	if operation.Kind == market.OpenAccount && g.ledger.Parameters.RulesVersion >= protocol.Rules7 && g.nonce%4 > 0 {
+		transaction.Nonce += contract.MinConditionalNonce
+	}
 	transaction.Payload = operation.Encode()
 	transaction.SetSenderKey(signer)
 	g.drawSponsor(&transaction)

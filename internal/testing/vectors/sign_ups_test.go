@@ -80,7 +80,10 @@ func (l *signUpLedger) makeVector(name string, signUps ...signUpVector) stateVec
 	vector := stateVector{name, l.genesis.Rules, l.genesis.IsDevelopment, signUpAccountCount, map[string]string{}, signUps}
 	for _, signUp := range signUps {
 		keys := market.ListKeyStatusKeys(signUp.Key, new(market.SelectKeyBucket(signUp.Key, signUpAccountCount)))
-		for _, key := range append(keys, market.MakeKeyHolderKey(signUp.Key, 0), contract.MakeAccountKey(signUp.Account), contract.MakeKeyringKey(signUp.Account)) {
+		for index := uint64(0); len(l.Values[market.MakeKeyHolderKey(signUp.Key, index)]) > 0; index++ {
+			keys = append(keys, market.MakeKeyHolderKey(signUp.Key, index))
+		}
+		for _, key := range append(keys, contract.MakeAccountKey(signUp.Account), contract.MakeKeyringKey(signUp.Account)) {
 			if value := l.Values[key]; len(value) > 0 {
 				vector.Values[hex.EncodeToString(key[:])] = hex.EncodeToString(value)
 			}
@@ -124,5 +127,13 @@ func TestSignUpVectorsAreCurrent(t *testing.T) {
 		newSignUpLedger(t, protocol.Rules6, false).makeVector("genesis", signUpVector{last, "linked", signUpAccountCount - 1}, signUpVector{unused, "open", 0}),
 		newSignUpLedger(t, protocol.Rules6, true).makeVector("development genesis",
 			signUpVector{first, "unlinked", 0}, signUpVector{last, "unlinked", signUpAccountCount - 1}, signUpVector{phone, "open", 0}))
+	l = newSignUpLedger(t, protocol.Rules7, false)
+	for range 257 {
+		l.changeKey(10, market.AddKey, former)
+		l.changeKey(10, market.RemoveKey, former)
+	}
+	vectors = append(vectors, l.makeVector("unexamined holder", signUpVector{former, "unlinked", 10}))
+	l.changeKey(11, market.AddKey, former)
+	vectors = append(vectors, l.makeVector("last of many holders", signUpVector{former, "unlinked", 11}))
 	checkFile(t, "../../../sdk/testdata/sign_up_vectors.json", vectors)
 }

@@ -49,11 +49,12 @@ func checkExport(t *testing.T, accountCount uint64, export []byte) *history.Repo
 
 func TestKeyTrafficMatchesTheModel(t *testing.T) {
 	var exports [][]byte
-	for seed := range uint64(64) {
+	for seed := range uint64(80) {
 		exports = append(exports, exportKeyTraffic(t, seed))
 		report := checkExport(t, 2, exports[seed])
 		require.Zero(t, report.ViolationCount, "seed=%d: %+v", seed, report)
 	}
+	require.Regexp(t, `"op":"open_account".*"code":"key_exists"`, string(slices.Concat(exports[64:]...)))
 	for _, code := range slices.Concat(keytraffic.Codes, keytraffic.Rules4Codes) {
 		outcome := []byte(`"status":"` + string(code.Status()) + `","code":"` + market.GetCodeName(code) + `"`)
 		isDetected := slices.ContainsFunc(exports, func(export []byte) bool {

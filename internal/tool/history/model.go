@@ -72,6 +72,8 @@ type model struct {
 	// keySets omits the accounts that have never managed their keys.
 	keySets    map[uint64]*keySet
 	linkedKeys map[string]bool
+	// addedKeys holds the keys that an existing account has got from rules version 7 on.
+	addedKeys  map[string]bool
 	spending   map[spendingKey]uint64
 	termCounts map[accountKey]uint64
 	// retiredEnds holds the ends of the auctions that were settled before them, and extendedEnds instead the last one that was extended.
@@ -90,7 +92,8 @@ func newModel(genesis Genesis) *model {
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		offers: map[offerKey]offer{}, auctions: map[itemKey]auction{},
-		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
+		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, addedKeys: map[string]bool{},
+		spending:    map[spendingKey]uint64{},
 		retiredEnds: map[auctionEnd]bool{}, extendedEnds: map[itemKey]uint64{},
 		termCounts: map[accountKey]uint64{}, eventCounts: map[uint64]eventCounts{}, itemChangeCounts: map[itemKey]uint64{},
 		packDrafts: map[purchaseKey][]edition{}, sealSignatures: map[uint64][]byte{},

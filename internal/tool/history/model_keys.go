@@ -68,6 +68,9 @@ func (m *model) openAccount(record *Record) string {
 		return "invalid_argument"
 	case m.linkedKeys[key]:
 		return "account_exists"
+	// The list of holders also has those of rules version 5, whose genesis keys an export does not show.
+	case m.rulesVersion >= 7 && record.isConditional() && (m.addedKeys[key] || m.genesis.RulesVersion < 6 && record.Code == "key_exists"):
+		return "key_exists"
 	}
 	keys := new(keySet)
 	keys.replaceOwners(key)
@@ -107,9 +110,15 @@ func (m *model) manageKeys(record *Record) string {
 		if len(signerKeys) > 1 {
 			return "invalid_argument"
 		}
-		return keys.rotateKey(record.SignerKey, record.PublicKey)
+		code := keys.rotateKey(record.SignerKey, record.PublicKey)
+		if record.PublicKey == record.SignerKey {
+			return code
+		}
+		return m.recordAddedKey(record.PublicKey, code)
 	case "add_key":
-		return keys.addKey(record.Key)
+		return m.recordAddedKey(record.Key, keys.addKey(record.Key))
+	case "finish_recovery":
+		return m.recordAddedKey(record.Key, keys.advanceRecovery(record))
 	case "remove_key":
 		return keys.removeKey(signerKeys, record.Key, keys.findPendingChange(change, m.rulesVersion))
 	case "set_recovery":
@@ -127,6 +136,14 @@ func (m *model) manageKeys(record *Record) string {
 		return keys.setThreshold(signerKeys, record.Threshold, m.rulesVersion)
 	}
 	return keys.advanceRecovery(record)
+}
+
+// recordAddedKey notes that an operation with code has given key to an account, unless it failed. It returns code.
+func (m *model) recordAddedKey(key, code string) string {
+	if code == "" && m.rulesVersion >= 7 {
+		m.addedKeys[key] = true
+	}
+	return code
 }
 
 func (k *keySet) rotateKey(oldKey, newKey string) string {

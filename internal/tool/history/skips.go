@@ -39,10 +39,14 @@ func (m *model) findSkipCode(record *Record) string {
 	return m.findDoneCode(record)
 }
 
+func (r *Record) isConditional() bool {
+	return r.NonceExpiryMs != 0 && r.Nonce >= 1<<52 && r.Nonce < 1<<53
+}
+
 // findDoneCode returns "already_done" if record is a conditional transaction whose operation has been done, or else "".
 func (m *model) findDoneCode(record *Record) string {
 	target := m.drops[record.Drop]
-	if m.rulesVersion < 6 || record.NonceExpiryMs == 0 || record.Nonce < 1<<52 || record.Nonce >= 1<<53 || target == nil {
+	if m.rulesVersion < 6 || !record.isConditional() || target == nil {
 		return ""
 	}
 	r, p, isDone := target.raffle, m.findPack(record.Drop), false
