@@ -8,7 +8,7 @@
 //     node votes for a seal only at a height that f+1 executors have reported (SyncTracker). Any n-f executors
 //     thus include one that has synced every sealed block, and the later blocks that voided its batches or kept its height.
 //   - Each collector syncs the latest finalized header that it has verified (TipCopy), about once a second. That
-//     header can be 2 s old.
+//     header can be 2 s old. The collector fails once more than f consensus nodes confirm a later block at a height that it proves to be sealed.
 //   - Each verifier syncs the draw of a result with its answer (DrawCopy), and so before that result can be sealed.
 //     An empty block has no draw, and a draw does not show the later block that decided a void. Executors therefore
 //     offer their tip to the verifiers after an empty block, and while nothing is sealed. Their SyncNotice reports the

@@ -13,8 +13,8 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// tipKey is the only key that a TipCopy uses in its store.
-var tipKey = []byte{'t'}
+// tipKey and givenUpKey are the only keys that a TipCopy uses in its store. The latter has no value.
+var tipKey, givenUpKey = []byte{'t'}, []byte{'t', 'g'}
 
 func addTipVersion(tip *Tip) wire.Coder { return wire.AddVersion("finalized tip", 1, tip) }
 
@@ -43,7 +43,7 @@ type TipCopy struct {
 	sealedHeightGauge prometheus.Gauge
 }
 
-// OpenTipCopy loads the tip from store, which must be erased with each epoch. getSeal may be nil.
+// OpenTipCopy loads the tip from store, which must be erased with each epoch. getSeal may be nil. It fails after FailIfGivenUp has.
 func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal) (*TipCopy, error) {
 	c := &TipCopy{env: env, store: store}
 	c.sealedHeightGauge = node.NewGauge(env, "remint_chain_copy_sealed_height",
@@ -51,6 +51,11 @@ func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal
 	var err error
 	if c.tip, err = loadTip(store); err != nil {
 		return nil, err
+	}
+	if _, isGivenUp, err := store.Get(givenUpKey); err != nil {
+		return nil, fmt.Errorf("load the finalized tip: %w", err)
+	} else if isGivenUp {
+		return nil, c.makeGivenUpError()
 	}
 	if c.tip != nil {
 		c.sealedHeightGauge.Set(float64(c.tip.Header.ChainState.SealedHeight))
@@ -73,6 +78,23 @@ func (c *TipCopy) SaveTip(header *protocol.BlockHeader, finalization protocol.Qu
 	if header.View > 0 && isLater {
 		c.persistTip(&Tip{*header, finalization}, &storage.Batch{}, func() {})
 	}
+}
+
+// FailIfGivenUp stops the node if confirmed, a finalized header that more than f consensus nodes have named, replaces a height that the
+// stored tip proves to be sealed. Times rise along a chain, so no header of a lagging or restored node does, nor one of a recovery.
+// The decision is synced, because a restarted node would report the tip until it hears the network, and so block a start of that.
+func (c *TipCopy) FailIfGivenUp(confirmed *protocol.BlockHeader) {
+	if c.tip == nil || confirmed.Height > c.tip.Header.ChainState.SealedHeight || confirmed.TimeMs <= c.tip.Header.TimeMs {
+		return
+	}
+	var batch storage.Batch
+	batch.Set(givenUpKey, nil)
+	c.env.Persist(c.store, &batch, func() { c.env.Fail(c.makeGivenUpError()) })
+}
+
+func (c *TipCopy) makeGivenUpError() error {
+	return fmt.Errorf("the node's finalized block at height %d is of another ledger with this genesis: empty its data directory: "+
+		"more than f consensus nodes have replaced a height that it proves to be sealed", c.tip.GetHeight())
 }
 
 // persistTip writes tip atomically with batch.

@@ -111,6 +111,13 @@ func (f *Follower) isAdmissible(c *claim) bool {
 	})
 }
 
+// IsTipConfirmed reports whether f+1 consensus nodes have named the ID of GetTip, or it is the epoch's first block. Only a tip that
+// descends from a live block needs no such confirmation.
+func (f *Follower) IsTipConfirmed() bool {
+	l := &f.lineages[blockKind]
+	return l.isConfirmed(f.tip.Height) && l.hasID(f.tip.Height, f.tip.ComputeID())
+}
+
 // HasResult reports whether the follower has adopted the sealed result with header, or its block while that is too recent for a clone.
 func (f *Follower) HasResult(header *protocol.ResultHeader) bool {
 	return f.lineages[sealKind].hasID(header.Height, header.ComputeID()) ||

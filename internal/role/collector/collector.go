@@ -136,6 +136,9 @@ func Start(env node.Env, config Config) (*Collector, error) {
 }
 
 func (c *Collector) handleStatus() {
+	if c.chain.IsTipConfirmed() {
+		c.tipCopy.FailIfGivenUp(c.chain.GetTip())
+	}
 	c.tipCopy.SaveTip(c.chain.GetTip(), c.chain.GetFinalization())
 	c.credits.advanceHeight(c.chain.GetTip().Height)
 	c.expireSettlements()

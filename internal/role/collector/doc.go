@@ -35,5 +35,5 @@
 //
 // # Persisted state
 //
-// Only the held batches. A restart discards the batches in certification, and gateways resubmit.
+// The held batches and the latest tip (package chaincopy). A restart discards the batches in certification, and gateways resubmit.
 package collector

@@ -149,8 +149,11 @@ func (f *fixture) startConsensus(env node.Env) error {
 
 // finalizeBlock makes every consensus node announce a new tip with chainState.
 func (f *fixture) finalizeBlock(chainState protocol.ChainState) {
-	f.status.Tip = protocol.BlockHeader{Height: f.status.Tip.Height + 1, TimeMs: uint64(f.world.Now().UnixMilli()), ChainState: chainState}
-	f.status.Finalization = f.signFinalization(&f.status.Tip)
+	f.announceTip(protocol.BlockHeader{Height: f.status.Tip.Height + 1, TimeMs: uint64(f.world.Now().UnixMilli()), ChainState: chainState})
+}
+
+func (f *fixture) announceTip(tip protocol.BlockHeader) {
+	f.status.Tip, f.status.Finalization = tip, f.signFinalization(&tip)
 	for _, id := range f.committee.ListIDs(peer.Consensus) {
 		f.nodes[id].Env().Send(&f.status, authorID)
 	}
@@ -159,7 +162,7 @@ func (f *fixture) finalizeBlock(chainState protocol.ChainState) {
 func (f *fixture) signFinalization(tip *protocol.BlockHeader) (finalization protocol.QuorumSignature) {
 	var shares []bls.Share
 	for _, id := range f.committee.ListIDs(peer.Consensus) {
-		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(f.committee.Statements().EncodeFinalize(0, tip.ComputeID()))})
+		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(f.committee.Statements().EncodeFinalize(tip.View, tip.ComputeID()))})
 	}
 	finalization.Signature, finalization.Signers = bls.Aggregate(shares)
 	return finalization

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
@@ -166,4 +167,38 @@ func TestEmptiedMembersInformOnlyConsensusNodes(t *testing.T) {
 	restored := startNode(t, world, consensusID, executorID, first)
 	require.True(t, world.RunUntil(func() bool { return restored.Committee.Epoch == 1 && verifier.CheckRunning() == nil }, 2*time.Second))
 	require.NoError(t, world.Err())
+}
+
+// runEmptiedAmongTips returns the epoch that an emptied node of role keeps of its epoch 1. The consensus nodes are in epoch 0, and have tips.
+func runEmptiedAmongTips(t *testing.T, role peer.Role, tips ...protocol.BlockHeader) uint64 {
+	largeGenesis, keys := devkeys.Deal(protocol.Hash{}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: len(tips), Executors: 1, Verifiers: 1})
+	first, err := protocol.NewCommittee(largeGenesis)
+	require.NoError(t, err)
+	second := *first
+	second.Epoch, second.Previous, second.Transition = 1, first, &protocol.Transition{}
+	getLastResult(second.Transition).TimeMs = endTimeMs
+	world := simulation.NewWorld(1, simulation.Options{})
+	world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		// The transition has no signatures.
+		_, isNotice := message.(*transitionNotice)
+		return !isNotice
+	})
+	for index, id := range first.ListIDs(peer.Consensus) {
+		config := Config{Committee: first, NodeKey: keys[id].NodeKey.Public(), Host: &testNode{}}
+		config.StartRole = func(env node.Env, _ *protocol.Committee, _ protocol.Identity) error {
+			node.Handle(env, func(sender peer.ID, _ *protocol.Subscribe) { env.Send(&protocol.ChainStatus{Tip: tips[index]}, sender) }, role)
+			return nil
+		}
+		world.AddNode(id, func(env node.Env) error { return NewSupervisor(env, config).Start() })
+	}
+	emptied := startEmptiedNode(world, peer.ID{Role: role}, &second)
+	world.RunFor(time.Minute)
+	require.NoError(t, world.Err())
+	return emptied.savedEpoch
+}
+
+func TestOnlyAGatewayDiscardsAnEpochAndOnlyForMoreThanFNodes(t *testing.T) {
+	require.Zero(t, runEmptiedAmongTips(t, peer.Gateway, continuedTip, continuedTip, lateTip, lateTip))
+	require.EqualValues(t, 1, runEmptiedAmongTips(t, peer.Gateway, continuedTip, lateTip, lateTip, lateTip), "f faulty nodes")
+	require.EqualValues(t, 1, runEmptiedAmongTips(t, peer.Verifier, continuedTip, continuedTip, continuedTip, continuedTip), "a member")
 }

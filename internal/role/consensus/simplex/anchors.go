@@ -1,13 +1,15 @@
 package simplex
 
 import (
+	"fmt"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire"
 )
 
 // anchor names a sealed block of a node's chain, which not even a recovery replaces. It needs no proof, because a false one only
-// makes its sender count as silent.
+// makes its sender count as silent, and one of more than f senders is honest.
 type anchor struct {
 	Height, TimeMs uint64
 	BlockID        protocol.Hash
@@ -46,4 +48,16 @@ func (j *rejoiner) isOfAnotherLedger(sender peer.ID, other anchor) bool {
 		j.env.Logger().Warn("ignoring a node with the disk of another ledger with this genesis", "sender", sender, "height", other.Height)
 	})
 	return true
+}
+
+// failIfGivenUp stops the node once more than f others have an anchor that contradicts its chain, as other does, and is later than its tip.
+// Heights are given up before others replace them, so a node that has itself kept given-up heights does not count.
+func (j *rejoiner) failIfGivenUp(sender peer.ID, other anchor) {
+	if other.TimeMs <= j.Chain.GetTip().TimeMs {
+		return
+	}
+	if j.diverged.Set(sender.Index); j.diverged.Count() > j.getFaultBound() {
+		j.env.Fail(fmt.Errorf("the node's sealed block at height %d is of another ledger with this genesis: empty its data directory: "+
+			"more than f consensus nodes have sealed that height or a lower one at a later time", j.Chain.GetTip().ChainState.SealedHeight))
+	}
 }

@@ -139,8 +139,8 @@
 // unchanged. The node keeps only those that pass the rules above: the supporters of any other still remember their votes.
 // Restored nodes have forgotten theirs. If more than f others reply that they are not current, a waiting reply may thus be the only
 // evidence of a restore, or a clone's. The node adopts none of its certificates, but waits, and treats its disk as old if they have a
-// signature that it lacks. It ignores a node whose sealed blocks contradict its own (anchor). Only if Config.IntactNodeCount states that
-// more than f disks are lost does one sender suffice, until the node is ready.
+// signature that it lacks. It ignores a node whose sealed blocks contradict its own (anchor), and fails if those of more than f nodes are
+// also later than its tip. Only if Config.IntactNodeCount states that more than f disks are lost does one sender suffice, until the node is ready.
 //
 // # Persisted state
 //

@@ -60,6 +60,8 @@ type rejoiner struct {
 	starting bitmap.Bitmap
 	// unsupported holds the nodes whose latest valid reply waits for the supporters of a certificate.
 	unsupported bitmap.Bitmap
+	// diverged holds the nodes whose chain has replaced a sealed block of this node with a later one.
+	diverged bitmap.Bitmap
 	// hasSeenCertificate is true once a valid reply, confirmed or not, has had a certificate.
 	hasSeenCertificate bool
 	// peerHeight is the highest TipHeight of an informed reply, and peerState is its TipState.
@@ -161,7 +163,11 @@ func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
 }
 
 func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
-	if j.step == rejoinFinished || reply.Nonce != j.nonce || j.isVerifying[sender.Index] || j.isOfAnotherLedger(sender, reply.Anchor) {
+	if j.step == rejoinFinished || reply.Nonce != j.nonce || j.isVerifying[sender.Index] {
+		return
+	}
+	if j.isOfAnotherLedger(sender, reply.Anchor) {
+		j.failIfGivenUp(sender, reply.Anchor)
 		return
 	}
 	// Only what could change the outcome costs a pairing.
