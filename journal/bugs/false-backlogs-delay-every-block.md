@@ -46,7 +46,8 @@ With two speeds at 33,000 tx/s, the wait went from 669 / 863 to 597 / 754. The c
 With seeds 21 to 40, the median was 0.93 to 1.11 times that with silent verifiers. `late` verifiers cost slightly more: the mean of five seeds' medians rose from 445 to 469 ms.
 It was 505 ms in four seeds if any late approval kept the probation. All of this is the model.
 
-**Tests.** `TestProbationLastsUntilAnApprovalInTime`, `TestMissDuringAnEjectionRestartsTheProbation`, `TestExecutorsDisplaceTheSameEjectedOrReturningVerifiers` and `TestFalseReportsDoNotDelayTheMedianWithAnySeed`.
-The last one had a limit of 550 ms, which silent verifiers exceed with seed 4. It now has the same factor, 550 to 424, over the silent verifiers of each seed.
+**Tests.** `TestProbationLastsUntilAnApprovalInTime`, `TestMissDuringAnEjectionRestartsTheProbation`, `TestExecutorsDisplaceTheSameEjectedOrReturningVerifiers` and `TestFalseReportsDelayTheMedianLittleMoreThanSilence`.
+The last one at first replaced the expected failure `TestFalseReportsDoNotDelayTheMedianWithAnySeed`, whose limit of 550 ms silent verifiers exceed with seed 4. A model tester showed that this
+was a weaker test: seven of the eight cases still exceeded 550 ms. The expected failure and its known issue are therefore back.
 
 **What remains.** A liar that is not on probation yet delays its blocks until its miss, so the p99 of a run is up to 1.9 times that with silent verifiers.

@@ -3,12 +3,14 @@
 package dropday
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -90,9 +92,23 @@ func TestHiddenBacklogsDoNotDelayTheMedianNearTheCapacity(t *testing.T) {
 	checkMedianWithFalseReports(t, "report-idle", 9000, 550*time.Millisecond)
 }
 
-// The machines of some seeds are so slow that f silent verifiers raise the median above 550 ms. The limit is therefore the
-// factor of the two tests above, 550 to 424.
+// The two tests above pass only with some seeds.
 func TestFalseReportsDoNotDelayTheMedianWithAnySeed(t *testing.T) {
+	const maxMedian = 550 * time.Millisecond
+	var err error
+	for seed := uint64(2); seed <= 5 && err == nil; seed++ {
+		for _, behavior := range []string{"report-backlog", "report-idle"} {
+			if median := measureMedianWithFalseReports(t, seed, behavior, 9000); median > maxMedian {
+				err = fmt.Errorf("seed=%d behavior=%s has median=%s, expected at most %s", seed, behavior, median, maxMedian)
+			}
+		}
+	}
+	knownissue.AllowFailure(t, err)
+}
+
+// The machines of some seeds are so slow that f silent verifiers raise the median above 550 ms. The limit is therefore the
+// factor of the tests above, 550 to 424.
+func TestFalseReportsDelayTheMedianLittleMoreThanSilence(t *testing.T) {
 	long.SkipByDefault(t)
 	for seed := uint64(2); seed <= 5; seed++ {
 		maxMedian := measureMedianWithFalseReports(t, seed, "silent", 9000) * 550 / 424
