@@ -8,18 +8,23 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // ResolveLinks returns the absolute form of path without symbolic links. Its last elements need not exist.
+// It never cleans an unresolved path, because ".." after a link names the parent of the link's target.
 func ResolveLinks(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = workingDirectory + "/" + path
 	}
 	resolved, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		resolved, err = ResolveLinks(filepath.Dir(path))
-		resolved = filepath.Join(resolved, filepath.Base(path))
+	if parent, name := filepath.Split(strings.TrimRight(path, "/")); errors.Is(err, fs.ErrNotExist) && name != ".." {
+		resolved, err = ResolveLinks(parent)
+		resolved = filepath.Join(resolved, name)
 	}
 	return resolved, err
 }

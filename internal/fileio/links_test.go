@@ -31,3 +31,22 @@ func TestWalkFollowsLinksAndReportsBrokenOnes(t *testing.T) {
 	require.ErrorIs(t, CheckLinks(root+"/broken/a/b"), ErrBrokenLink)
 	require.NoError(t, CheckLinks(root+"/moved/a/b"))
 }
+
+func TestParentOfALinkIsThatOfItsTarget(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	link, volume := filepath.Join(root, "link"), filepath.Join(root, "volume")
+	require.NoError(t, os.MkdirAll(filepath.Join(volume, "project"), 0o700))
+	require.NoError(t, os.Symlink(filepath.Join(volume, "project"), link))
+	require.NoError(t, os.WriteFile(filepath.Join(volume, "present"), nil, 0o600))
+	t.Chdir(link)
+	for _, name := range []string{"present", "absent", "absent/child"} {
+		for _, path := range []string{"../" + name, link + "/../" + name} {
+			resolved, err := ResolveLinks(path)
+			require.NoError(t, err)
+			require.Equal(t, filepath.Join(volume, name), resolved, "path=%s", path)
+		}
+	}
+	_, err = ResolveLinks("../absent/../present")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

@@ -11,3 +11,6 @@
 **Test.** `TestWalletWritesThroughSymbolicLinks`.
 
 **Cost.** The directory of the target must be writable.
+
+**The first fix could overwrite another key.** A model tester entered a directory through a link, and ran `wallet new-key ../k.json`. `ResolveLinks` joined that path to the shell's logical
+directory and removed `..` before it resolved the link, so the wallet checked one file and replaced another. It now resolves the path as the kernel does. The test is `TestParentOfALinkIsThatOfItsTarget`.
