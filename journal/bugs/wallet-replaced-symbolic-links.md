@@ -13,4 +13,6 @@
 **Cost.** The directory of the target must be writable.
 
 **The first fix could overwrite another key.** A model tester entered a directory through a link, and ran `wallet new-key ../k.json`. `ResolveLinks` joined that path to the shell's logical
-directory and removed `..` before it resolved the link, so the wallet checked one file and replaced another. It now resolves the path as the kernel does. The test is `TestParentOfALinkIsThatOfItsTarget`.
+directory and removed `..` before it resolved the link, so the wallet checked one file and replaced another. Likewise, `keygen --dir ../node` replaced the `keys.json` of another node, also in release 832d8504.
+It now resolves the path as the kernel does. The test is `TestParentOfALinkIsThatOfItsTarget`.
+An archive's directory and that of `devnet` are still made absolute without resolving links. That was only read, and changing it could move an existing archive.

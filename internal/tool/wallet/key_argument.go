@@ -223,7 +223,7 @@ type newKeyFile struct {
 
 // saveKeyPath lets recordNewKeys find the file of --new-key after the operation of account.
 func (k *keyArgument) saveKeyPath(session *Session, account uint64) error {
-	keyPath, keyErr := filepath.Abs(k.newKeyPath)
+	keyPath, keyErr := fileio.ResolveLinks(k.newKeyPath)
 	path, err := getStatePath(session.Ledger, "new-key", account, *k.operation)
 	err = cmp.Or(keyErr, err)
 	if err == nil {
