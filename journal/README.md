@@ -15,9 +15,9 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [starved-retries](starved-retries.md) | Admit a client's unanswered retries before its new transactions | |
 | [admission](admission.md) | Admit by one limit from the gateway's own waits, and one fair queue | |
 | [late-refusal](late-refusal.md) | Hold a deficit of 2 to 3 s before refusing, and probe the latency in overload | Refusals: [admission-deadline](admission-deadline.md) |
-| [admission-deadline](admission-deadline.md) | Refuse only a backlog that grows past a deadline | [admission-pace](admission-pace.md) |
+| [admission-deadline](admission-deadline.md) | Refuse only a backlog that grows past a deadline | |
 | [surges](surges.md) | Keep the allowance for stalls in a surge: ending it refused load within the capacity, and gained nothing on real machines | |
-| [admission-pace](admission-pace.md) | Admit at the network's mean seal rate, and refuse by the excess of the arrivals | |
+| [admission-pace](admission-pace.md) | Do not admit at the network's mean seal rate: it sealed more in an overload, but refused load within the capacity | |
 | [service-rate](service-rate.md) | Refuse the share by which arrivals exceed the executors' service rate | |
 | [verifier-service-rate](verifier-service-rate.md) | Estimate the verifiers' rate from drawn bytes and their time per byte | |
 | [light-load-refusals](light-load-refusals.md) | Assume a capacity of at least one batch per allowed wait | |

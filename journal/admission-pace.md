@@ -1,5 +1,7 @@
 # Admission by a pace and an excess
 
+**This change was reverted,** because it [refused load within the capacity](#why-it-was-reverted). Commits aa3b04d2 and 80cba881 hold its code. The limiter is again that of [admission-deadline](admission-deadline.md).
+
 ## Problem
 
 [Network H](limits-on-900-nodes.md) sealed a steady 50,000 tx/s at a p99 of 766 ms, but only 45,850 of 100,000 offered, between 24,000 and 65,000 in single seconds.
@@ -107,3 +109,25 @@ of cold steps and outages from 2 to 5 of 540. One run with real processes at 4,0
 - The pace rises by only about 5% a second while waits are near the target. H took 8 s from 45,000 to 60,000 tx/s, before the pace kept its peak for the first 3 s.
 - A gateway that catches up with transactions in flight overestimates the capacity for some seconds (reasoned).
 - Copies in the queue count as arrivals until they are admitted.
+
+## Why it was reverted
+
+A model tester compared 80cba881 with 13a15b7b in real processes, and found [four regressions](bugs/pace-refused-within-capacity.md). In the worst, the failure of one consensus node made the gateway refuse 39% of a later surge far
+within the capacity. Ordinary faults are more frequent than overloads, so that is worse than a lower rate in an overload.
+
+Two repairs ran in the test pipeline only:
+
+- **A** paces only in a confirmed overload. The latency follows the shortest wait of 2 s without a queue, an idle second ends an overload, and clients below their share bypass the pace.
+- **B** is A, with a window that grows by the age of the queue after a stall.
+
+| Case | 13a15b7b | 80cba881 | A | B |
+|---|---|---|---|---|
+| The latency rises from 0.1 to 0.45 s, then 1,500 of 8,000 tx/s: refusals | 0 | 7,166 | 0 | 0 |
+| A stall of 2 s, 0.5 s into 600 of 4,000 tx/s at a latency of 0.7 s: longest wait | 3.2 s | 8.7 s | **6.8 s** | **4.0 s** |
+| A light client beside a flood: refusals of 7,680 | 24 | 1,338 | 57 | 57 |
+| A cold step to 4,000 of 8,000 tx/s at a latency of 0.7 s: refusals | 0 | 0 | **11,940** | **11,940** |
+| Failing tests of the package | 4, as expected | 0 | **11** | **11** |
+
+So a window does not fit the pace's estimator. That estimator averages the seals over at least 0.85 s, and a window lets them come in one burst per round trip, so the rate probably grows too slowly.
+
+**Not tried:** keep the estimator and the deadline of 13a15b7b, and take only the pace, inside a confirmed overload. Its gain needs a run on network H. `spare_capacity_test.go` holds the cases that any such change must pass.

@@ -6,8 +6,6 @@
 
 **Cause:** The limiter judged by the wait, less an allowance for stalls. The gaps of a busy pipeline raised that allowance, and the samples around a real stall lowered the gateway's own rate.
 
-**Fix:** It judges by the excess of the arrivals over its share of the network's rate, which no gap changes. See [admission-pace](../admission-pace.md).
+**Fix:** None. [A limiter that judged by the excess of the arrivals](../admission-pace.md) passed the tests below, but [refused load after ordinary faults](pace-refused-within-capacity.md), and was reverted.
 
-**Tests:** `admission.TestLongStallInASurgeCausesNoRefusal`, `TestSlightOverloadWithBurstsOfSealsIsRecognized`, `TestOnsetWithBlocksSealedTogetherMeetsTheWait` and `TestTakeoverInAnOutageIsHardlyQueued`.
-
-**Cost:** A request can stay in the queue for 10 s instead of 5. One onset of a slight overload in five still has a p99 above 2.5 s, which is a known issue.
+**Tests:** `admission.TestLongStallInASurgeCausesNoRefusal`, `TestSlightOverloadWithBurstsOfSealsIsRecognized`, `TestOnsetWithBlocksSealedTogetherMeetsTheWait` and `TestTakeoverInAnOutageIsHardlyQueued`. They are expected to fail.

@@ -1,43 +1,26 @@
 package gateway
 
-import (
-	"time"
-
-	"github.com/remint/remint/internal/protocol"
-)
-
 // maxFreeCopies is the number of copies of a pending transaction that wait without an admission slot.
 const maxFreeCopies = 4
 
 // applyBackpressure lets the limiter decide on its queue, and publishes its state.
 func (set *pendingSet) applyBackpressure() {
 	now := set.ledger.env.Now()
-	set.updateLimiter(now)
+	set.limiter.SetUnsealedCount(set.ledger.countUnsealed())
+	set.limiter.Update(now)
 	set.routeReadmitted()
 	set.ledger.metrics.queueTime.Set(set.limiter.GetQueueTime(now).Seconds())
 	set.ledger.metrics.inFlight.Set(float64(set.limiter.CountInFlight()))
 	set.ledger.metrics.inFlightLimit.Set(float64(set.limiter.GetLimit(now)))
 }
 
-// recordSeal reports the transactions up to header to the limiter, before the receipts of its block are sent.
-func (set *pendingSet) recordSeal(header *protocol.BlockHeader) {
-	if header.Height <= set.sealedHeight {
-		return
+// countUnsealed returns the ordered transactions above the answered block, or 0 before the first one.
+func (l *sealedLedger) countUnsealed() int {
+	answered, tip := &l.answered.Load().header, l.replica.Follower().GetTip()
+	if answered.Height == 0 || tip.Height <= answered.Height {
+		return 0
 	}
-	if set.sealedHeight > 0 {
-		set.limiter.RecordSeal(int(header.OrderedTransactions - set.sealedTransactionCount))
-	}
-	set.sealedHeight, set.sealedTransactionCount = header.Height, header.OrderedTransactions
-}
-
-// updateLimiter reports the ordered transactions above sealedHeight to the limiter, and lets it decide on its queue.
-func (set *pendingSet) updateLimiter(now time.Time) {
-	unsealedCount := 0
-	if tip := set.ledger.replica.Follower().GetTip(); set.sealedHeight > 0 && tip.Height > set.sealedHeight {
-		unsealedCount = int(tip.OrderedTransactions - set.sealedTransactionCount)
-	}
-	set.limiter.SetUnsealedCount(unsealedCount, set.router.CountOrdered(set.sealedHeight))
-	set.limiter.Update(now)
+	return int(tip.OrderedTransactions - answered.OrderedTransactions)
 }
 
 // holdsSlot reports whether the waiter at waiterIndex of a pending transaction counts as in flight. A copy takes no

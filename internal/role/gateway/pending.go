@@ -96,8 +96,6 @@ type pendingSet struct {
 	// limiter holds the admission slots of the waiters, and of the transactions in screening.
 	limiter *admission.Limiter
 	credits *senderCredits
-	// The limiter knows the seals up to sealedHeight, whose blocks have ordered sealedTransactionCount transactions.
-	sealedHeight, sealedTransactionCount uint64
 
 	transactions       map[protocol.Hash]*pendingTransaction
 	lastSequenceNumber uint64

@@ -26,7 +26,6 @@ type match struct {
 // neither the block's evidence nor its state, so they do not wait for the commit.
 func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
 	g.answered.Store(&answeredBlock{header: sealed.Block.Block.Header, seal: sealed.Block.Record.GetSeal()})
-	g.pending.recordSeal(&sealed.Block.Block.Header)
 	if matches := make([][]match, len(sealed.Checked)); g.pending.collectMatches(sealed, matches, false) {
 		addPriorityTokens(matches)
 		g.pending.sendReceipts(sealed, matches)
@@ -37,7 +36,6 @@ func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
 // whose earlier copies the index must rule out, and those that arrived after handleAssembled.
 func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.index.Add(sealed)
-	g.pending.recordSeal(&sealed.Block.Block.Header)
 	matches := make([][]match, len(sealed.Checked))
 	// An executed copy takes precedence over a skipped one, wherever each is in the block.
 	hasExecuted := g.pending.collectMatches(sealed, matches, false)
@@ -61,6 +59,7 @@ func (set *pendingSet) advanceToBlock(block *protocol.Block) {
 	set.credits.height = block.Header.Height
 	set.routePending(set.credits.takeFunded(set.retainIfAwaited)...)
 	set.refuseOversized(block.Header.Height)
+	set.limiter.RecordSeal(block.Payload.CountTransactions())
 }
 
 // collectMatches moves the pending transactions that sealed skipped, or else executed, to matches,
@@ -135,7 +134,7 @@ func (set *pendingSet) answerMatches(matches []match) {
 		}
 	}
 	set.responder.sendUpdates(submissions...)
-	set.updateLimiter(now)
+	set.limiter.Update(now)
 }
 
 // sealedChunk holds what the proofs of one chunk share.

@@ -59,19 +59,15 @@ type model struct {
 
 	open             *block
 	queued, finished []*block
-	// unordered holds copies of the blocks that the chain does not show yet. It shows unsealedCount transactions, of which
-	// each gateway has admitted its element of orderedCounts.
-	unordered     []block
-	unsealedCount int
-	orderedCounts map[*Limiter]int
-	totals        *totals
+	unsealedCount    int
+	totals           *totals
 }
 
 // totals describes one call of runLoad.
 type totals struct {
-	startedAt                                time.Time
-	admittedCount, refusedCount, sealedCount int
-	firstRefusal, lastRefusal                time.Duration
+	startedAt                 time.Time
+	refusedCount, sealedCount int
+	firstRefusal, lastRefusal time.Duration
 	// capacityCount is the number of transactions that the pipeline could have sealed.
 	capacityCount float64
 	// waitCounts holds the number of sealed transactions for each wait, in ticks.
@@ -91,7 +87,7 @@ func (t *totals) getWait(percentile int) time.Duration {
 func newModel(gatewayCount, capacity int, delay time.Duration) *model {
 	m := &model{
 		now: time.Unix(1e9, 0), capacity: capacity, batchSize: batchSize, delay: delay, blockInterval: blockInterval,
-		usedCount: gatewayCount, speed: 1, weight: 1, open: &block{}, repeated: map[*Limiter]int{}, orderedCounts: map[*Limiter]int{},
+		usedCount: gatewayCount, speed: 1, weight: 1, open: &block{}, repeated: map[*Limiter]int{},
 	}
 	for range gatewayCount {
 		m.limiters = append(m.limiters, NewLimiter(Config{}))
@@ -139,32 +135,33 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 		}
 		if m.isDue(m.blockInterval) {
 			m.open.remainingWork, m.open.closedAt = float64(m.open.count), m.now
-			m.unordered = append(m.unordered, *m.open)
+			m.unsealedCount += m.open.count
 			m.queued, m.open = append(m.queued, m.open), &block{}
 		}
 		if !m.isStalled {
 			m.advancePipeline()
 		}
-		m.orderBlocks()
+		orderedCount := m.countOrdered()
 		for _, limiter := range m.limiters {
 			for ; m.repeated[limiter] > 0; m.repeated[limiter]-- {
 				limiter.Cancel("0")
 			}
-			limiter.SetUnsealedCount(m.unsealedCount, m.orderedCounts[limiter])
+			limiter.SetUnsealedCount(orderedCount)
 			limiter.Update(m.now)
 		}
 	}
 	return m.totals
 }
 
-// orderBlocks counts the transactions that the chain now shows.
-func (m *model) orderBlocks() {
-	for ; len(m.unordered) > 0 && m.now.Sub(m.unordered[0].closedAt) >= m.orderDelay; m.unordered = m.unordered[1:] {
-		m.unsealedCount += m.unordered[0].count
-		for _, e := range m.unordered[0].entries {
-			m.orderedCounts[e.limiter] += e.count
+// countOrdered returns the unsealed transactions that the chain shows.
+func (m *model) countOrdered() int {
+	count := m.unsealedCount
+	for _, blocks := range [][]*block{m.queued, m.finished} {
+		for index := len(blocks) - 1; index >= 0 && m.now.Sub(blocks[index].closedAt) < m.orderDelay; index-- {
+			count -= blocks[index].count
 		}
 	}
+	return count
 }
 
 func (m *model) submitRequest(limiter *Limiter, client string, count int) {
@@ -176,7 +173,6 @@ func (m *model) submitRequest(limiter *Limiter, client string, count int) {
 			repeatedCount := (end - start) * m.repeatedPercent / 100
 			m.repeated[limiter] += repeatedCount
 			end -= repeatedCount
-			m.totals.admittedCount += end - start
 			m.open.entries = append(m.open.entries, entry{limiter, client, (end - start) * m.weight, arrivedAt})
 			m.open.count += (end - start) * m.weight
 		},
@@ -221,7 +217,6 @@ func (m *model) sealBlock(sealed *block) {
 		for range e.count {
 			e.limiter.Complete(e.client)
 		}
-		m.orderedCounts[e.limiter] -= e.count
 		m.totals.waitCounts[m.now.Sub(e.arrivedAt)/tick] += e.count
 		m.totals.clientSealedCounts[e.client] += e.count
 	}

@@ -11,10 +11,10 @@ import (
 const (
 	// UpdateInterval is the longest time between two calls of Limiter.Update.
 	UpdateInterval = 50 * time.Millisecond
-	// congestionTime is the wait that shows a backlog, in the pipeline or in the queue. In an overload, it is the
-	// timeout of a retry.
+	// congestionTime is the wait that shows a backlog, in the pipeline or in the queue. In overload, it is the
+	// timeout of the queue.
 	congestionTime = 500 * time.Millisecond
-	// maxWait bounds the transactions in flight to that much work, however long a stall lasts.
+	// maxWait bounds the target wait and the time in the queue, however long a stall lasts.
 	maxWait = 5 * time.Second
 	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. Six gateways then assume
 	// about what verifiers with one core each can check.
@@ -47,16 +47,19 @@ func MakeConfig(committee *protocol.Committee) Config {
 // group stands for count transactions that were admitted together.
 type group struct {
 	admittedAt time.Time
-	// activeTime was that of the meter.
-	activeTime time.Duration
 	count      int
+	// ownTotal and networkTotal are the totals of the Limiter at admittedAt, and backlogAge was its age.
+	ownTotal, networkTotal int
+	backlogAge             time.Duration
+	// queueAge is that of the Limiter at admittedAt.
+	queueAge time.Duration
 }
 
 // Limiter admits, queues and refuses transactions. It is not safe for concurrent use.
 type Limiter struct {
 	config    Config
 	estimator estimator
-	probe     probe
+	trend     trend
 	queue     fairQueue
 
 	// groups counts the transactions in flight as if they were sealed in the order of their admission. A lost
@@ -64,22 +67,23 @@ type Limiter struct {
 	groups        []group
 	inFlightCount int
 	clientCounts  clientCounts
-	// completedCount and sealedCount are the sealed transactions of this gateway and of all since the last Update.
+	// ownTotal and networkTotal count the sealed transactions of this gateway and of all.
+	ownTotal, networkTotal int
+	// completedCount and sealedCount are the parts of them since the last Update.
 	completedCount, sealedCount int
-	// arrivalRate is the transactions per second that arrived in about the last UpdateInterval.
-	arrivalRate float64
+	unsealedCount               int
 
 	// queueAge is that of the oldest queued transaction at trimmedAt.
 	queueAge time.Duration
-	// paceCredit is the number of transactions that the pace allows at pacedAt.
+	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
 	paceCredit float64
 	// Each of these is the last time of its event.
-	updatedAt, sampledAt, pacedAt, trimmedAt, refutedAt, overloadedAt time.Time
+	updatedAt, sampledAt, pacedAt, trimmedAt, refutedAt, atRiskAt, overloadedAt time.Time
 }
 
 // NewLimiter returns a limiter without transactions.
 func NewLimiter(config Config) *Limiter {
-	l := &Limiter{estimator: newEstimator()}
+	l := &Limiter{}
 	l.SetConfig(config)
 	l.estimator.latency = l.estimator.getMaxLatency()
 	l.clientCounts = clientCounts{}
@@ -99,8 +103,7 @@ func (l *Limiter) Submit(now time.Time, request Request) {
 		return
 	}
 	queued := &queuedRequest{Request: request, arrivedAt: now, weight: request.getWeight(0)}
-	l.estimator.recordDemand(request.Count * queued.weight)
-	l.arrivalRate += float64(request.Count*queued.weight) / UpdateInterval.Seconds()
+	l.trend.recordArrivals(request.Count * queued.weight)
 	// A client below its share enters a full queue, which the next Update trims.
 	share := l.config.Window / (len(l.queue.clients) + 1)
 	freeCount := max(l.config.Window-l.queue.count, share-l.queue.countQueued(request.Client), 0)
@@ -109,13 +112,16 @@ func (l *Limiter) Submit(now time.Time, request Request) {
 		l.refuseTaken(now, queued)
 	}
 	if queued.takenCount < request.Count {
-		l.queue.push(queued, l.estimator.hasExcess())
+		l.queue.push(queued, l.estimator.isNewestFirst)
 		l.admitQueued(now)
 	}
 }
 
 // RecordSeal notes a sealed block of transactionCount transactions from all gateways.
-func (l *Limiter) RecordSeal(transactionCount int) { l.sealedCount += transactionCount }
+func (l *Limiter) RecordSeal(transactionCount int) {
+	l.networkTotal += transactionCount
+	l.sealedCount += transactionCount
+}
 
 // Complete releases one admitted transaction of client that was sealed. It takes effect in the next Update.
 func (l *Limiter) Complete(client string) {
@@ -128,7 +134,7 @@ func (l *Limiter) Cancel(client string) {
 	l.clientCounts.add(client, -1)
 	l.inFlightCount--
 	l.paceCredit++
-	l.estimator.recordDemand(-1)
+	l.trend.recordArrivals(-1)
 	last := &l.groups[len(l.groups)-1]
 	last.count--
 	if last.count == 0 {
@@ -136,27 +142,17 @@ func (l *Limiter) Cancel(client string) {
 	}
 }
 
-// SetUnsealedCount notes the transactions from all gateways that are ordered but not sealed, and the weight of this
-// gateway's part of them.
-func (l *Limiter) SetUnsealedCount(count, ownWeight int) {
-	l.estimator.unsealedCount, l.estimator.ownUnsealedCount = count, ownWeight
-}
+// SetUnsealedCount notes the transactions from all gateways that are ordered but not sealed.
+func (l *Limiter) SetUnsealedCount(count int) { l.unsealedCount = count }
 
 // Update applies the calls of Complete, and admits and refuses queued transactions.
 func (l *Limiter) Update(now time.Time) {
-	e, elapsed, age := &l.estimator, now.Sub(l.updatedAt).Abs(), l.getAge(now)
-	l.arrivalRate *= computeDecay(elapsed, UpdateInterval)
-	if l.completedCount > 0 {
+	elapsed, completedCount := now.Sub(l.updatedAt).Abs(), l.completedCount
+	if completedCount > 0 {
 		l.recordCompletions(now)
 	}
-	e.totals.backlogCount = l.inFlightCount + l.queue.weight
-	// An idle gateway cannot tell a stall from an idle network, and may be catching up.
-	if age > 0 {
-		e.recordInterval(min(elapsed, age), l.sealedCount, age)
-	}
-	if e.totals.backlogCount == 0 {
-		e.gap, e.congestedTime = 0, 0
-	}
+	l.estimator.recordSeals(elapsed, l.sealedCount, l.getOldestWait(now))
+	l.trend.recordSeals(now, elapsed, completedCount, &l.estimator)
 	l.updatedAt, l.sealedCount = now, 0
 	if l.isAssumedRateRefuted(now) {
 		l.refutedAt = now
@@ -165,43 +161,48 @@ func (l *Limiter) Update(now time.Time) {
 	if !isWithin(l.trimmedAt, now, UpdateInterval/2) {
 		l.trimmedAt = now
 		l.admitBelowShare(now)
-		l.updateProbe(now)
-		l.updateOverload(now)
+		l.enforceDeadline(now)
 	}
 }
 
 func (l *Limiter) recordCompletions(now time.Time) {
-	l.estimator.totals.ownCount += l.completedCount
+	l.ownTotal += l.completedCount
 	l.inFlightCount -= l.completedCount
-	var wait time.Duration
+	oldest := l.groups[0]
+	// The completed transactions were admitted within admissionTime after oldest.
+	var admissionTime time.Duration
 	for count := l.completedCount; count > 0; {
 		first := &l.groups[0]
-		wait = now.Sub(first.admittedAt)
+		admissionTime = first.admittedAt.Sub(oldest.admittedAt)
 		count, first.count = count-first.count, first.count-count
 		if first.count <= 0 {
 			l.groups = l.groups[1:]
 		}
 	}
+	wait := now.Sub(oldest.admittedAt)
 	if wait > 0 {
-		l.estimator.recordWait(wait, now.Sub(l.sampledAt).Abs())
+		l.estimator.recordSample(sample{
+			wait: wait, interval: max(wait, oldest.backlogAge+admissionTime),
+			ownCount: l.ownTotal - oldest.ownTotal, networkCount: l.networkTotal - oldest.networkTotal,
+		}, l.completedCount, now.Sub(l.sampledAt).Abs())
 		l.sampledAt = now
 	}
 	l.completedCount = 0
 }
 
 func (l *Limiter) admitQueued(now time.Time) {
-	if l.isPaced() {
-		budget := l.refillPaceCredit(now)
-		l.paceCredit -= float64(l.admitRequests(now, budget, math.MaxInt))
+	budget := l.GetLimit(now) - l.inFlightCount
+	if l.estimator.isOverloaded {
+		l.paceCredit -= float64(l.admitRequests(now, min(budget, l.refillPaceCredit(now)), math.MaxInt))
 	} else {
-		l.admitRequests(now, l.getTargetCount(now)-l.inFlightCount, math.MaxInt)
+		l.admitRequests(now, budget, math.MaxInt)
 	}
 }
 
-// admitBelowShare lets the clients below their share exceed the target count (I14). Turns in the queue do not protect them
+// admitBelowShare lets the clients below their share exceed the limit (I14). Turns in the queue do not protect them
 // from a client whose transactions stay in flight for long, because those free no slots.
 func (l *Limiter) admitBelowShare(now time.Time) {
-	limit := l.getTargetCount(now)
+	limit := l.GetLimit(now)
 	if l.inFlightCount < limit || l.queue.count == 0 {
 		return
 	}
@@ -213,11 +214,13 @@ func (l *Limiter) admitBelowShare(now time.Time) {
 // admitRequests admits queued transactions of the clients with less than share in flight, until their weight has
 // reached budget. It returns that weight.
 func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
-	requests, weight := l.queue.take(budget, l.estimator.hasExcess(), l.getMinArrivalTime(now), l.clientCounts, share)
+	requests, weight := l.queue.take(budget, l.estimator.isNewestFirst, l.clientCounts, share)
 	if weight == 0 {
 		return 0
 	}
-	l.groups = append(l.groups, group{admittedAt: now, activeTime: l.estimator.totals.activeTime, count: weight})
+	l.groups = append(l.groups, group{
+		admittedAt: now, count: weight, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now), queueAge: l.queueAge,
+	})
 	l.inFlightCount += weight
 	for _, request := range requests {
 		start := request.decidedCount
@@ -233,6 +236,14 @@ func (l *Limiter) getAge(now time.Time) time.Duration {
 		return 0
 	}
 	return max(now.Sub(l.groups[0].admittedAt), 0)
+}
+
+// getOldestWait returns getAge plus the longest time in the queue, of that transaction or of a queued one.
+func (l *Limiter) getOldestWait(now time.Time) time.Duration {
+	if len(l.groups) == 0 {
+		return l.queueAge
+	}
+	return l.getAge(now) + max(l.queueAge, l.groups[0].queueAge)
 }
 
 // CountInFlight returns the number of admitted transactions that are not released.

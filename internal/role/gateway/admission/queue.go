@@ -9,9 +9,6 @@ import (
 // Every ageBlindPeriod-th turn of a client ignores RetryAge, which one user of a shared address can forge.
 const ageBlindPeriod = 4
 
-// maxStaleCount bounds the consecutive clients that fairQueue.take skips for the age of their requests.
-const maxStaleCount = 16
-
 // Request is a client's submission of Count transactions. Admit and Refuse are called for consecutive ranges of
 // them, from index 0 on, until each has had one call. Neither may call Limiter.Submit or Limiter.Update.
 type Request struct {
@@ -80,19 +77,6 @@ func (c *clientQueue) selectRequest(isNewestFirst bool) *queuedRequest {
 	return c.requests[0]
 }
 
-// listExpired returns the requests that arrived before deadline, or before retryDeadline if they have a RetryAge.
-func (c *clientQueue) listExpired(deadline, retryDeadline time.Time) (expired []*queuedRequest) {
-	for _, request := range c.requests {
-		if !request.arrivedAt.Before(deadline) {
-			break
-		}
-		if !request.isTaken() && (request.RetryAge <= 0 || request.arrivedAt.Before(retryDeadline)) {
-			expired = append(expired, request)
-		}
-	}
-	return expired
-}
-
 // fairQueue serves its clients in round-robin order, one transaction at a time.
 type fairQueue struct {
 	// rotation holds a *clientQueue for each of clients, the next to be served first.
@@ -145,24 +129,19 @@ func (q *fairQueue) push(request *queuedRequest, isNewestFirst bool) {
 }
 
 // take removes transactions and adds their weights to inFlight, until their total has reached budget or each queued
-// client has share in flight. It skips a client whose newest request precedes minArrivalTime and that has no retry. It
-// returns the requests of those transactions, and their total weight.
+// client has share in flight. It returns their requests and that total.
 func (q *fairQueue) take(
-	budget int, isNewestFirst bool, minArrivalTime time.Time, inFlight clientCounts, share int,
+	budget int, isNewestFirst bool, inFlight clientCounts, share int,
 ) (requests []*queuedRequest, totalWeight int) {
-	for skippedCount, staleCount := 0, 0; totalWeight < budget && skippedCount < len(q.clients) && staleCount < maxStaleCount; {
+	for skippedCount := 0; totalWeight < budget && skippedCount < len(q.clients); {
 		element := q.rotation.Front()
 		q.rotation.MoveToBack(element)
 		own := element.Value.(*clientQueue)
-		isStale := len(own.retries) == 0 && own.requests[len(own.requests)-1].arrivedAt.Before(minArrivalTime)
-		if isStale {
-			staleCount++
-		}
-		if isStale || inFlight[own.client] >= share {
+		if inFlight[own.client] >= share {
 			skippedCount++
 			continue
 		}
-		skippedCount, staleCount = 0, 0
+		skippedCount = 0
 		request := own.selectRequest(isNewestFirst)
 		if request.takenCount == request.decidedCount {
 			requests = append(requests, request)
@@ -175,17 +154,13 @@ func (q *fairQueue) take(
 	return requests, totalWeight
 }
 
-// trim removes the requests of clientQueue.listExpired. While more than maxCount transactions remain, it also
+// trim removes the requests that arrived before deadline. While more than maxCount transactions remain, it also
 // removes the oldest of each client above an equal share of maxCount. It returns the requests concerned.
-func (q *fairQueue) trim(deadline, retryDeadline time.Time, maxCount int) (requests []*queuedRequest) {
+func (q *fairQueue) trim(deadline time.Time, maxCount int) (requests []*queuedRequest) {
 	share := maxCount / max(len(q.clients), 1)
 	for element := q.rotation.Back(); element != nil; {
 		previous, own := element.Prev(), element.Value.(*clientQueue)
-		for _, request := range own.listExpired(deadline, retryDeadline) {
-			requests = append(requests, request)
-			q.remove(element, request, request.Count)
-		}
-		for own.count > share && q.count > maxCount {
+		for own.count > 0 && (own.requests[0].arrivedAt.Before(deadline) || q.count > maxCount && own.count > share) {
 			requests = append(requests, own.requests[0])
 			q.remove(element, own.requests[0], own.requests[0].Count)
 		}

@@ -83,8 +83,6 @@ type request struct {
 	// fingerprint is that of the batch in the reply, and height that of its block.
 	fingerprint protocol.Hash
 	height      uint64
-	// operationCount is that of the transactions when the batch was ordered.
-	operationCount int
 }
 
 func (q *request) hasUnfinished() bool {
@@ -305,20 +303,7 @@ func (r *Router) matchBatch(q *request) {
 	}
 	r.orderTimer.Observe(q.orderedAt.Sub(q.arrivedAt))
 	trace.RecordAt(r.env, q.arrivedAt, trace.Arrived, q.height, "author", q.author.id.Index, "grouping", q.sentAt.Sub(q.arrivedAt))
-	for _, transaction := range q.transactions {
-		q.operationCount += transaction.Raw.CountOperations()
-	}
 	r.ordered = append(r.ordered, q)
-}
-
-// CountOrdered returns the operations that the router has had ordered in the blocks above height.
-func (r *Router) CountOrdered(height uint64) (operationCount int) {
-	for _, q := range r.ordered {
-		if q.height > height {
-			operationCount += q.operationCount
-		}
-	}
-	return operationCount
 }
 
 // HandleSealed retries the transactions that block should have contained. The caller has called

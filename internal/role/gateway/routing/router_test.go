@@ -43,22 +43,6 @@ func TestIdleRouterSendsAtOnce(t *testing.T) {
 	}
 }
 
-func TestCountOrderedEndsWithTheSeal(t *testing.T) {
-	n := newNetwork(t, 1, nil)
-	router, maxCount := n.routers[0], 0
-	for range 3 {
-		n.submitTransaction(router)
-	}
-	require.Zero(t, router.CountOrdered(0))
-	for range normalWait / time.Millisecond {
-		n.world.RunFor(time.Millisecond)
-		maxCount = max(maxCount, router.CountOrdered(0))
-		require.Zero(t, router.CountOrdered(router.blockHeight))
-	}
-	require.Equal(t, 3, maxCount)
-	require.Zero(t, router.CountOrdered(0))
-}
-
 func TestSilentAuthorsCostOneTimeout(t *testing.T) {
 	for _, silentCount := range []int{nearAuthorCount / 4, nearAuthorCount / 2, nearAuthorCount} {
 		n := newNetwork(t, 1, nil)
