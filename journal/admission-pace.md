@@ -115,6 +115,8 @@ of cold steps and outages from 2 to 5 of 540. One run with real processes at 4,0
 A model tester compared 80cba881 with 13a15b7b in real processes, and found [four regressions](bugs/pace-refused-within-capacity.md). In the worst, the failure of one consensus node made the gateway refuse 39% of a later surge far
 within the capacity. Ordinary faults are more frequent than overloads, so that is worse than a lower rate in an overload.
 
+The gain was also smaller than the first runs suggest: on the same machines of network H, main with the pace sealed 57,600 tx/s, and 832d8504 sealed 53,500.
+
 Two repairs ran in the test pipeline only:
 
 - **A** paces only in a confirmed overload. The latency follows the shortest wait of 2 s without a queue, an idle second ends an overload, and clients below their share bypass the pace.

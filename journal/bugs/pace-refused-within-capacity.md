@@ -16,7 +16,10 @@ The protection of light clients needed a full window, which the pace rarely reac
 
 **Fix:** Commits aa3b04d2 and 80cba881 are reverted, after [two repairs had failed](../admission-pace.md#why-it-was-reverted).
 
+With the restored limiter, one run of each case in real processes refused nothing within the capacity, and the stall had a p99 of 3.4 s.
+
 **Tests:** `admission.TestStepAfterRiseOfLatencyUnderLightLoadRefusesNothing`, `TestBacklogOfEarlyStallDrainsAtOnce`, `TestBurstsOfLightClientAreAdmittedDuringFlood` and `TestBurstAtIdleGatewayAfterOverloadRefusesNothing`. All fail at 80cba881.
 
-**Cost:** Network H sealed 56,900 tx/s in an overload with the pace and other changes, and 45,850 without them. [The bugs that the pace had fixed](stall-in-a-surge-refused.md) are open again.
+**Cost:** In an overload on the same machines of network H, main with the pace sealed 57,600 tx/s at an admitted p99 of 1,474 ms, and 832d8504 sealed 53,500 at 2,122 ms. The restored limiter has not run there with the other changes of main.
+[The bugs that the pace had fixed](stall-in-a-surge-refused.md) are open again.
 The restored limiter also refuses after a rise of the latency, but far less: in the test pipeline, 702 of 12,000 after a rise from 0.1 to 0.7 s, against 6,481.
