@@ -22,4 +22,4 @@ With the restored limiter, one run of each case in real processes refused nothin
 
 **Cost:** In an overload on the same machines of network H, main with the pace sealed 57,600 tx/s at an admitted p99 of 1,474 ms, and 832d8504 sealed 53,500 at 2,122 ms. The restored limiter has not run there with the other changes of main.
 [The bugs that the pace had fixed](stall-in-a-surge-refused.md) are open again.
-The restored limiter also refuses after a rise of the latency, but far less: in the test pipeline, 702 of 12,000 after a rise from 0.1 to 0.7 s, against 6,481.
+The restored limiter also refuses after a rise of the latency, but far less: in the test pipeline, 702 of 12,000 after a rise from 0.1 to 0.7 s, against 6,481. `TestStepAfterLargeRiseOfLatencyRefusesNothing` is its expected failure.

@@ -1,11 +1,14 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // newSmallModel returns one gateway whose assumed rate is that of 4 verifiers, so it must measure any higher one.
@@ -27,6 +30,21 @@ func TestStepAfterRiseOfLatencyUnderLightLoadRefusesNothing(t *testing.T) {
 			assert.Zero(t, m.runLoad(20*time.Second, rate).refusedCount, "duration=%s rate=%d", duration, rate)
 		}
 	}
+}
+
+func TestStepAfterLargeRiseOfLatencyRefusesNothing(t *testing.T) {
+	t.Parallel()
+	var err error
+	for _, rate := range []int{600, 1500} {
+		m := newSmallModel(8000, 100*ms)
+		m.runLoad(10*time.Second, 50)
+		m.delay = 700 * ms
+		m.runLoad(10*time.Second, 50)
+		if refusedCount := m.runLoad(20*time.Second, rate).refusedCount; refusedCount > 0 {
+			err = fmt.Errorf("rate=%d has refusedCount=%d, expected 0", rate, refusedCount)
+		}
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 // The seal rate before the stall shows only what the gateway had admitted, and must not limit the rate after it.
