@@ -243,3 +243,58 @@ func TestEvidenceNeedsWorkerOfItsEpoch(t *testing.T) {
 		t.Errorf("result=%+v, expected a refusal", result)
 	}
 }
+
+func TestExecutorThatIsBehindGivesAllRunsToWorkerWithIdleTime(t *testing.T) {
+	f := newPoolFixture(0, 1)
+	f.isBehind = true
+	// Each burst takes the worker 100 ms, and the executor reads the results only after 150 ms.
+	for range 20 {
+		f.speculateJobs(25, 0)
+		require.Len(t, f.workers[0].jobs, 25, "jobs of the worker")
+		f.world.RunFor(time.Millisecond)
+		f.executor.Pause()
+		f.world.RunFor(150 * time.Millisecond)
+		f.executor.Resume()
+		f.world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, 20*25*tasksPerJob, f.answeredCount)
+}
+
+func TestExecutorThatIsBehindHelpsItsSaturatedWorker(t *testing.T) {
+	f := newPoolFixture(0, 4)
+	f.isBehind, f.backlogCount = true, 1_000_000*tasksPerJob
+	f.dispatchJobs()
+	f.world.RunFor(2 * time.Second)
+	for range 100 {
+		f.world.RunFor(10 * time.Millisecond)
+		require.GreaterOrEqual(t, f.runner.CountJobs(), 2, "local jobs")
+		require.LessOrEqual(t, len(f.workers[0].jobs), 8, "jobs of the worker, of which 8 fill the least window")
+	}
+}
+
+func TestExecutorThatIsBehindToleratesLateResults(t *testing.T) {
+	f := newPoolFixture(0, 1)
+	f.isBehind = true
+	f.speculateJobs(20, 5*time.Millisecond)
+	f.world.RunFor(time.Second / 2)
+	f.slowdowns[0] = 0
+	f.speculateJobs(1, 40*time.Millisecond)
+	require.Zero(t, f.countRetries())
+	require.True(t, f.world.RunUntil(func() bool { return f.answeredCount == 21*tasksPerJob }, 100*time.Millisecond), "result of the retry")
+}
+
+func TestWorkerKeepsItsJobsAfterFalseSuspension(t *testing.T) {
+	f := newPoolFixture(0, 1)
+	f.speculateJobs(8, 0)
+	f.workers[0].cancelTimer()
+	f.runner.busyCount += f.coreCount // No local job finishes.
+	f.suspendWorker(f.workers[0])
+	f.dispatchJobs()
+	require.NotEmpty(t, f.queue)
+	require.True(t, f.world.RunUntil(f.workers[0].isActive, time.Second), "return of the worker")
+	taskCount := f.taskCounts[0]
+	f.speculateJobs(1, 100*time.Millisecond)
+	require.Equal(t, taskCount+tasksPerJob, f.taskCounts[0], "tasks of the worker")
+	require.Equal(t, 9*tasksPerJob, f.answeredCount)
+	require.Equal(t, 1, f.runner.CountJobs(), "local jobs")
+}
