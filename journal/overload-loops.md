@@ -63,7 +63,7 @@ Each option alternated three times with the version before it. Other jobs distur
 | No local speculation while blocks wait | 10, 159, 128 | 199, 82, 380 | No gain |
 | A window of 200 ms for every worker that was recently idle | 81, 336, 824 | 13, 15, 375 | A slow worker is idle at times too, and would take whole bursts |
 | That window only while the executor is behind | 1,627, 1,173, 23 | 1,712, 222, 103 | It repeated 44 to 79 jobs a second, probably after false suspensions |
-| **Also a longer timeout then, and a returning worker keeps its jobs** | 1,365, 484, 539 | 62, 376, 35 | The best, but not committed. With it, `TestLazyVerifiersAndWithholdingExecutorsLeaveNoBacklog` fails with seeds 1, 5 and 6 of six, and without it with 5 and 6 |
+| **Also a longer timeout then, and a returning worker keeps its jobs** | 1,365, 484, 539 | 62, 376, 35 | The best, but reverted: commit 0eaea71b has it. With it, `TestLazyVerifiersAndWithholdingExecutorsLeaveNoBacklog` fails with seeds 1, 5 and 6 of six, and without it with 5 and 6 |
 
 The last pairs executed 11,000, 20,800 and 18,700 tx/s before, and 22,400, 18,500 and 22,900 after. Three more at 25,000 tx/s executed 16,200, 15,400 and 18,500 before, and 16,300, 20,200 and 23,100 after. The contract's share of the executor fell from 14 to 18% to 7 or 8%.
 With `--work 5000` and saturated workers, three pairs showed no difference beyond a noise of 30%.

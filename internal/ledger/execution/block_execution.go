@@ -237,7 +237,6 @@ func (b *blockExecution) finish(output *Output) {
 	e := b.engine
 	e.current, e.hadMisprediction = nil, b.hasMisprediction
 	e.speculator.block.Store(nil)
-	e.pool.isBehind = e.prepared != nil
 	e.pool.dropBlockJobs()
 	e.isFinishing = true
 	b.done(output)

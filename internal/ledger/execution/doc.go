@@ -69,7 +69,6 @@
 // An Engine sends a Job (message type 128) and receives a JobResult (129). Workers belong to the
 // executor's operator and are trusted to compute correctly. The time in which a worker answers decides
 // how much it gets. A worker may be slow, crash or lose messages: the job then also runs
-// elsewhere, and the first result counts. An executor whose blocks wait for each other probably delays the answers itself, so it
-// then gives a worker with idle time more jobs, and more time. Nothing is persisted. Workers also check the approvals of
+// elsewhere, and the first result counts. Nothing is persisted. Workers also check the approvals of
 // seal records (Engine.DelegateEvidence), for which an EpochUpdate (134) gives them each new committee.
 package execution

@@ -27,9 +27,6 @@ const (
 	// maxRemoteWindowPerCore also covers the burst of speculation that follows a block's write lock. A worker has it only while its
 	// measured queue is shorter, because it is about the time from a batch to its block.
 	maxRemoteWindowPerCore = 70 * time.Millisecond
-	// backlogWindowPerCore covers the speculation of the few blocks that a slow executor releases at once. A worker that is busy for
-	// that long without a pause is saturated.
-	backlogWindowPerCore = 3 * maxRemoteWindowPerCore
 	// maxRemoteAttempts is the number of workers that get a job before it runs only locally.
 	maxRemoteAttempts = 2
 )
@@ -79,8 +76,6 @@ type pool struct {
 	hedgeBudget *selector.HedgeBudget
 	// runner has sharedCoreCount cores while a worker is active, and otherwise coreCount. Both are immutable.
 	coreCount, sharedCoreCount int
-	// isBehind lasts from a block that has to wait for its parent, or is skipped, until one ends without a waiting child.
-	isBehind bool
 	// queue holds the urgent jobs that await space.
 	queue     []*pooledJob
 	nextJobID uint64

@@ -14,7 +14,6 @@ import (
 // PrepareBlock starts the execution of the child of the current block, as far as that needs neither a run nor the
 // write lock. It never affects a result, and has no effect unless the next Execute has the same arguments.
 func (e *Engine) PrepareBlock(block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch) {
-	e.pool.isBehind = true
 	b := e.newBlockExecution(block, voided, batches)
 	getChunks := sync.OnceValues(func() ([]*chunkExecution, *transition) {
 		chunks := b.parseChunks(e.speculator.attachFinished)

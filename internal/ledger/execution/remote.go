@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -15,8 +14,6 @@ const (
 	MaxWorkerJobs = 1024
 	// timeoutMargin covers the delay with which a saturated Go process reads its sockets.
 	timeoutMargin = 10 * time.Millisecond
-	// backlogTimeoutMargin replaces it while the executor is behind, because its threads then wait for cores too.
-	backlogTimeoutMargin = 50 * time.Millisecond
 	// maxProbeInterval bounds the backoff of probes, and the lifetime of a worker's latency average.
 	maxProbeInterval = time.Second
 	// Hedges repeat at most hedgeShare of all tasks, after a burst of maxHedgeBurst tasks.
@@ -43,8 +40,6 @@ type remoteWorker struct {
 	state     workerState
 	coreCount int
 	load      load
-	// busyCost is the cost of the jobs that it has answered since its queue was last empty.
-	busyCost time.Duration
 	// jobs holds the unanswered jobs in ascending order of attemptID.
 	jobs []*remoteJob
 	// cancelTimer cancels the next check or probe. It is nil if the worker is idle and not suspended.
@@ -84,18 +79,11 @@ func (p *pool) estimateQueueTime(worker *remoteWorker) time.Duration {
 }
 
 // getRemoteWindow returns the core time that worker adds to the window.
-//
-// The measured queue includes the executor's own delays. So if the executor is behind although the worker has recently been idle, the
-// executor is the bottleneck. A small window would move runs to its cores, and increase its lag.
 func (p *pool) getRemoteWindow(worker *remoteWorker) time.Duration {
-	coreCount, windowPerCore := time.Duration(worker.coreCount), minRemoteWindowPerCore
-	switch {
-	case p.isBehind && worker.busyCost < coreCount*backlogWindowPerCore:
-		windowPerCore = backlogWindowPerCore
-	case p.estimateQueueTime(worker) < maxRemoteWindowPerCore:
-		windowPerCore = maxRemoteWindowPerCore
+	if p.estimateQueueTime(worker) < maxRemoteWindowPerCore {
+		return time.Duration(worker.coreCount) * maxRemoteWindowPerCore
 	}
-	return coreCount * windowPerCore
+	return time.Duration(worker.coreCount) * minRemoteWindowPerCore
 }
 
 // hasRemoteSpace reports whether the window, which the active workers share, admits a job of priority.
@@ -139,11 +127,7 @@ func (p *pool) sendJob(job *pooledJob, worker *remoteWorker) {
 
 func (p *pool) scheduleCheck(worker *remoteWorker) {
 	worker.state = max(worker.state, workerWaiting)
-	margin := timeoutMargin
-	if p.isBehind {
-		margin = backlogTimeoutMargin
-	}
-	timeout := p.selector.GetTimeout(p.env.Now(), worker, margin+p.env.GetLink(worker.id).RoundTrip)
+	timeout := p.selector.GetTimeout(p.env.Now(), worker, timeoutMargin+p.env.GetLink(worker.id).RoundTrip)
 	worker.cancelTimer = p.env.After(timeout, func() { p.checkWorker(worker) })
 }
 
@@ -197,16 +181,6 @@ func (p *pool) retryJob(job *pooledJob, worker *remoteWorker) {
 	}
 }
 
-// cancelRetries leaves worker, which has returned from a suspension, those of its jobs that have not started elsewhere. They would
-// otherwise run twice, and keep all speculation from the worker meanwhile.
-func (p *pool) cancelRetries(worker *remoteWorker) {
-	for _, job := range worker.jobs {
-		if index := slices.Index(p.queue, job.pooledJob); index >= 0 {
-			job.lastWorker, p.queue = worker, slices.Delete(p.queue, index, index+1)
-		}
-	}
-}
-
 func (p *pool) handleJobResult(sender peer.ID, result *JobResult) {
 	index := slices.IndexFunc(p.workers, func(worker *remoteWorker) bool { return worker.id == sender })
 	if index < 0 || result.id > p.nextJobID {
@@ -219,7 +193,6 @@ func (p *pool) handleJobResult(sender peer.ID, result *JobResult) {
 		p.scheduleCheck(worker)
 		p.metrics.activeWorkers.Inc()
 		p.updateLocalCores()
-		p.cancelRetries(worker)
 	}
 	worker.state = workerAnswered
 	p.updateEpoch(worker, result.status.epoch)
@@ -232,11 +205,7 @@ func (p *pool) handleJobResult(sender peer.ID, result *JobResult) {
 		if job.queueLength > 0 {
 			p.selector.RecordLatency(now, worker, now.Sub(job.sentAt)/time.Duration(job.queueLength))
 		}
-		worker.busyCost += job.cost
 		p.answerJob(job.pooledJob, result.results)
-	}
-	if result.status.firstOpenID == math.MaxUint64 {
-		worker.busyCost = 0
 	}
 	p.dispatchJobs()
 }

@@ -10,7 +10,6 @@ import (
 // They would otherwise fill the memory for speculation until they expire, so an executor that has just
 // caught up would run every transaction after its block, and fall behind again.
 func (e *Engine) SkipBlock(effects []protocol.ChunkEffects) {
-	e.pool.isBehind = true
 	var batches []protocol.Batch
 	for index := range effects {
 		batches = append(batches, effects[index].Batches...)
