@@ -92,7 +92,8 @@ func (c *call[T]) startRound() {
 }
 
 // retry replaces the attempt on failed: at once if the round has an untried healthy gateway, and
-// otherwise after a delay of at least minDelay. No round begins while another attempt is in progress.
+// otherwise after a delay of at least minDelay. No round begins while another attempt is in progress. A round ends
+// before its ejected gateways if a tried one is healthy again, because each of them may cost a timeout.
 func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) {
 	if c.client.ctx.Err() != nil {
 		c.fail(context.Cause(c.client.ctx))
@@ -105,7 +106,7 @@ func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) 
 	c.active &^= failed.bit
 	c.lastFailure = failure
 	g := c.client.selectGateway(c.tried | c.active)
-	if g != nil && (minDelay > 0 || !g.isEjected.Load() || failed.isEjected.Load()) {
+	if g != nil && (minDelay > 0 || !g.isEjected.Load() || failed.isEjected.Load() && !c.client.hasHealthyGateway(c.active)) {
 		c.startAttempt(g)
 		return
 	}

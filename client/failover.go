@@ -94,7 +94,8 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 			}
 			continue
 		}
-		if g.isEjected.Load() && !f.hasProbed && slices.ContainsFunc(f.failures, isRejection) && f.tried.count()+1 < len(c.gateways) {
+		if g.isEjected.Load() && !f.hasProbed && f.tried.count()+1 < len(c.gateways) &&
+			(slices.ContainsFunc(f.failures, isRejection) || c.hasHealthyGateway(0)) {
 			f.skipSilentGateways(ctx)
 			continue
 		}
@@ -124,7 +125,8 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 	return ctx.Err()
 }
 
-// skipSilentGateways probes the untried gateways at once and fails the silent ones, so that a rejection does not wait for each in turn.
+// skipSilentGateways probes the untried gateways at once and fails the silent ones, so that neither a rejection nor the next
+// attempt on a healthy gateway waits for each in turn.
 func (f *failover) skipSilentGateways(ctx context.Context) {
 	var group sync.WaitGroup
 	failures := make([]error, len(f.client.gateways))

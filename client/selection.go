@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -78,6 +79,11 @@ func (c *Client) selectGateway(excluded gatewaySet) *gateway {
 	s.candidates = append(s.candidates, s.candidates[:offset]...)
 	best, _ := s.peers.Pick(now, s.candidates[offset:])
 	return best
+}
+
+// hasHealthyGateway reports whether a gateway outside excluded is not ejected.
+func (c *Client) hasHealthyGateway(excluded gatewaySet) bool {
+	return slices.ContainsFunc(c.gateways, func(g *gateway) bool { return excluded&g.bit == 0 && !g.isEjected.Load() })
 }
 
 // startRequest counts a request to g until finish is called.
